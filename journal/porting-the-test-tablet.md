@@ -25,17 +25,7 @@ We expected many of the restore tests to fail. Of 684 tests, six did, and none s
 
 Tests of forerunners and of `lost_writes` were rewritten beforehand, since format 2 logs writes in any order. Wherever an outcome has changed, the test in format 1 stays beside the new one.
 
-## What still speaks format 1
-
-| Tests under `crates/cloud/tests/node` | When 0.2.0's tablets go |
-| --- | --- |
-| `old_tablets.rs`, `old_tablets/uploads.rs`, `any_order/mixed_formats.rs` | Delete them, but for `a_poll_in_format_1_gets_the_order_to_wipe`: a lost tablet is never upgraded. |
-| `restore/old_tablets.rs`, the two `an_old_tablet*` tests of `restore/written_snapshots.rs`, `without_the_lost_store_a_delete_holds_when_an_old_tablet_sends_its_capture_again`, `what_a_snapshot_takes_from_an_old_tablet_comes_after_all_that_is_carried_over` | A lost store may still have such writes, so freeze some. |
-| The two `a_tablet_of_0_2_*` tests of `any_order/damage.rs` and `any_order/damaged_logs.rs` | Delete them. |
-| Two bodies in `any_order/limits.rs`, and two requests in `a_tablets_witness_closes_every_node_and_those_that_start_later` | Drop those lines. |
-| `a_call_that_needs_format_4_is_refused_until_the_old_node_has_gone`, and the three tests of `storage/dates.rs` that start an old node | They need captures in store format 3, which format 2 would end. Freeze those stores. |
-
-`Device::old` in `any_order/device.rs` is an `OldTablet`, though most tests take only its token and region.
+The old speaker and its tests [went with 0.2.0's tablets](refusing-old-tablets.md).
 
 ## Where the rig still differs from a tablet
 

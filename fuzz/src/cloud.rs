@@ -8,8 +8,6 @@ use axum::http::{Request, Response, StatusCode};
 use bytes::Bytes;
 use cellsync_cloud::{ImportPart, NoPeers, Node, NodeParts, Tuning};
 use cellsync_host::{Host, MemoryDisk};
-use cellsync_protocol::routes::FEATURES_HEADER;
-use cellsync_protocol::v1::Features;
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -50,7 +48,6 @@ impl Cloud {
         body: Vec<u8>,
     ) -> (StatusCode, Bytes) {
         let request = Request::builder().method(method).uri(path);
-        let request = request.header(FEATURES_HEADER, Features::ALL.to_string());
         let request = request.header("authorization", format!("Bearer {key}")).body(body.into());
         let Ok(request) = request else { return (StatusCode::BAD_REQUEST, Bytes::new()) };
         let reply = answer(&self.router, request).await;

@@ -21,7 +21,7 @@ pub const MAX_FETCH_RECORDS: usize = 8192;
 pub enum Resource {
     /// A [`crate::Pack`].
     Pack(Digest),
-    /// The asking device's [`crate::Receipts`].
+    /// Receipts in format 1, which are no longer served. It keeps the numbers of the others.
     Receipts {
         /// They belong to versions above this.
         after: u64,

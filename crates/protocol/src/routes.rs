@@ -28,9 +28,6 @@ pub const NONCE_HEADER: &str = "cellsync-nonce";
 /// the region. A device that was given that URL saves the cloud a hop by going there next.
 pub const WRITER_HEADER: &str = "cellsync-writer";
 
-/// A header of a 0.2.0 tablet's requests, and of their replies: the sender's [`crate::v1::Features`].
-pub const FEATURES_HEADER: &str = "cellsync-features";
-
 /// A header of a [`poll`]: for how many seconds the cloud may wait for a change, instead of answering
 /// [`crate::Next::InStep`] at once. It waits for [`MAX_HOLD_SECONDS`] at most, and may answer sooner.
 /// The reply is as fresh as any poll's at the moment when it is sent.
@@ -70,6 +67,7 @@ pub const LOGGING_HEADER: &str = "cellsync-logging-ms";
 /// A header of a [`fetch`] of receipts: the digest of the manifest that they must come with.
 pub const TARGET_HEADER: &str = "cellsync-target";
 /// A header of a [`fetch`] of receipts, with any value: the device takes a [`crate::v2::ReceiptPage`].
+/// A fetch without it is refused.
 pub const PAGED_HEADER: &str = "cellsync-paged";
 
 /// A header of a request for [`records`]: which they are, as [`crate::Resource::to_header`].

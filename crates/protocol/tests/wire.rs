@@ -132,9 +132,9 @@ proptest! {
     fn a_mangled_body_is_decoded_or_refused(edits in vec(any::<(usize, u8)>(), 1..5)) {
         let mangle = |body: &mut [u8]| edits.iter().for_each(|&(at, to)| body[at % body.len()] = to);
         if let Ok(frame) = open::<Frame>(&resealed(&seal(&frame()), mangle))
-            && let Ok(values) = frame.unpack_vectors(&collection())
+            && let Ok(values) = frame.vectors.unpack(3, Dtype::F32)
         {
-            prop_assert!(values.len() <= 3 * frame.writes.len());
+            prop_assert_eq!(values.len(), 3);
         }
         let bytes = resealed(&seal(&pack()), mangle);
         if let Ok(Pack { moves: Some(moves), .. }) = open(&bytes) {
@@ -160,7 +160,7 @@ fn every_cut_and_every_flipped_bit_is_noticed() {
 
 #[test]
 fn other_data_is_named_for_what_it_is() {
-    assert_eq!(open::<PollReply>(b"<html>Log in to the Wi-Fi</html>"), Err(WireError::Foreign));
+    assert_eq!(open::<Pack>(b"<html>Log in to the Wi-Fi</html>"), Err(WireError::Foreign));
     let mut newer = seal(&frame());
     newer[4] = FORMAT + 1;
     assert_eq!(open::<Frame>(&newer), Err(WireError::Format(FORMAT + 1)));
@@ -194,33 +194,6 @@ fn scattered_deletes_take_under_16_bytes_each() {
         |&cell: &Cell| CellDelta { cell, age: 9000, removed: vec![Key(1)], inserted: vec![] };
     let pack = Pack { cells: cells.iter().map(delta).collect(), ..Default::default() };
     assert!(seal(&pack).len() <= 16 * cells.len());
-}
-
-#[test]
-fn the_longest_idle_poll_takes_under_300_bytes() {
-    let version = 1 << 52;
-    let poll = Poll {
-        holds: Some(Held { version, digest: Digest::default() }),
-        receipts_through: version,
-        confirmed: Some(Position { stream: StreamId([1; 12]), seq: 1 << 30 }),
-        health: Health {
-            pending: 0,
-            free_bytes: 1 << 40,
-            build: "10.10.10".into(),
-            last_error: Some("e".repeat(MAX_ERROR_BYTES)),
-        },
-        ..Default::default()
-    };
-    let reply = PollReply {
-        nonce: poll.nonce,
-        assigned: vec!["r".repeat(MAX_NAME_BYTES)],
-        head: version,
-        keep_captures: 200_000,
-        lost_writes: false,
-        next: Next::InStep,
-        briefing: None,
-    };
-    assert!(seal(&poll).len() + seal(&reply).len() <= 300);
 }
 
 #[test]

@@ -32,11 +32,11 @@ impl Publication {
     pub async fn resource(&self, device: &str, resource: &Resource) -> Result<Bytes> {
         let version = match *resource {
             Resource::Pack(digest) => return self.pack(digest).await,
-            Resource::Receipts { after, through } => {
-                return self.receipts_v1(device, after, through).await;
+            Resource::Receipts { .. } => {
+                return Err(Error::invalid("receipts are served only in format 2"));
             }
             Resource::ReceiptsV2 { after, through } => {
-                return self.receipts(device, after, through, usize::MAX).await;
+                return self.receipt_page(device, after, through).await;
             }
             _ => resource.version().expect("every other resource has one"),
         };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_host::Disk;
-use cellsync_protocol::v1::Poll;
+use cellsync_protocol::v2::Poll;
 use cellsync_protocol::{Next, Resource, Route, Step};
 use cellsync_replica::{Provenance, Replica, Sink, Source};
 use cellsync_store::{Error, Result};

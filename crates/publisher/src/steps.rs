@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cellsync_codec::Key;
-use cellsync_protocol::v1::Poll;
 use cellsync_protocol::{Digest, Held, Manifest, Next, Route, Step, v2};
 use cellsync_store::{Error, Result};
 
@@ -43,12 +42,6 @@ impl Holdings {
 
 impl From<&v2::Poll> for Holdings {
     fn from(&v2::Poll { holds, damaged, receipts_through, receipts_of, .. }: &v2::Poll) -> Self {
-        Holdings { holds, damaged, receipts_through, receipts_of, is_of_this_log: false }
-    }
-}
-
-impl From<&Poll> for Holdings {
-    fn from(&Poll { holds, damaged, receipts_through, receipts_of, .. }: &Poll) -> Self {
         Holdings { holds, damaged, receipts_through, receipts_of, is_of_this_log: false }
     }
 }

@@ -36,14 +36,14 @@ pub trait DeviceWrite: Send + Sync {
     }
 }
 
-/// The rules of format 2: whatever the region lacks is logged.
+/// Whatever the region lacks is logged.
 impl DeviceWrite for Upload {
     fn upload(&self) -> &Upload {
         self
     }
 
     fn decide(&self, state: &RegionState, streams: Streams, body: &mut Body) -> Result<Option<Op>> {
-        let logged = self.new_writes(self.parts.iter(), None, state, &streams, body)?;
+        let logged = self.new_writes(state, &streams, body)?;
         if logged.runs.is_empty() {
             return Ok((!state.fences.is_upgraded(&self.device)).then_some(Op::Upload(logged)));
         }
@@ -73,13 +73,11 @@ impl Missing<'_> {
 }
 
 impl Upload {
-    /// What is new in some of its `parts`. They are in format 1 if they have a `cloud_time`.
+    /// What is new in it.
     ///
     /// It is [`Error::Gone`] if its frames have to be sent inline instead of by reference.
-    pub fn new_writes<'a>(
+    fn new_writes(
         &self,
-        parts: impl Iterator<Item = &'a Part>,
-        cloud_time: Option<u64>,
         state: &RegionState,
         streams: &Streams,
         body: &mut Body,
@@ -92,11 +90,10 @@ impl Upload {
             device: self.device.clone(),
             shared: state.mode == CaptureMode::Share
                 && !self.parts.iter().any(|it| self.was_held(it)),
-            cloud_time,
             earlier_adds_up_to: device.map_or(0, |device| device.highest_add_time),
             ..LoggedUpload::default()
         };
-        let missing = missing(parts, &logged, streams.clone())?;
+        let missing = missing(&self.parts, streams.clone())?;
         logged.runs = missing.chunk_by(Missing::joins).flat_map(|it| runs(it, body)).collect();
         if logged.runs.is_empty() {
             return Ok(logged);
@@ -115,16 +112,15 @@ impl Upload {
             BTreeSet::from_iter(logged.runs.iter().map(|run| run.stream).chain(announced));
         for id in touched.into_iter().filter(|&id| device.is_some_and(|it| it.stream(id).is_none()))
         {
-            // A run in format 1 covers the stream's old mark by itself.
-            let is_covered =
-                streams[&id].as_mark().is_some_and(|it| it == 0 || cloud_time.is_some());
-            logged.recalled.extend((!is_covered).then(|| (id, streams[&id].clone())));
+            logged
+                .recalled
+                .extend((streams[&id].as_mark() != Some(0)).then(|| (id, streams[&id].clone())));
         }
         Ok(logged)
     }
 
     /// The op that logs `upload`, which [`Upload::new_writes`] gave.
-    pub fn op(&self, upload: LoggedUpload) -> Op {
+    fn op(&self, upload: LoggedUpload) -> Op {
         match self.object {
             None => Op::Upload(upload),
             Some(object) => {
@@ -135,19 +131,14 @@ impl Upload {
 }
 
 /// What each of `parts` has that neither `streams` nor an earlier part has.
-fn missing<'a>(
-    parts: impl Iterator<Item = &'a Part>,
-    upload: &LoggedUpload,
-    mut streams: Streams,
-) -> Result<Vec<Missing<'a>>> {
+fn missing(parts: &[Part], mut streams: Streams) -> Result<Vec<Missing<'_>>> {
     let mut all = Vec::new();
     for part in parts {
         let logged = &mut streams.get_mut(&part.stream).expect("it is one of the upload's").logged;
-        let (ranges, covered) =
-            (logged.missing(part.seqs.clone()), upload.covered(part.seqs.clone()));
-        let is_apart = ranges.first() == Some(&covered)
-            && !logged.contains(covered.start - 1)
-            && !logged.contains(covered.end);
+        let ranges = logged.missing(part.seqs.clone());
+        let is_apart = ranges.first() == Some(&part.seqs)
+            && !logged.contains(part.seqs.start - 1)
+            && !logged.contains(part.seqs.end);
         if ranges.is_empty() || (is_apart && logged.range_count() >= MAX_STREAM_RANGES) {
             continue;
         }
@@ -155,7 +146,7 @@ fn missing<'a>(
         if ranges.len() > 1 && matches!(part.frames, Frames::Stored(_)) {
             return Err(Error::Gone("the region has some of the middle of the upload".into()));
         }
-        logged.insert(covered);
+        logged.insert(part.seqs.clone());
         all.push(Missing { part, ranges });
     }
     Ok(all)

@@ -1,4 +1,5 @@
-//! What a region's state keeps for tablets of 0.2.0, which upload in format 1.
+//! What a region's state keeps for tablets of 0.2.0, which upload in format 1. A node of 0.4.0
+//! still takes those uploads.
 //!
 //! Such a tablet raises its *generation* to void its requests that are still under way. The cloud
 //! raises it too, at the device's first request in format 2: a late request in format 1 could
@@ -30,11 +31,6 @@ impl Fences {
     /// Whether none of a device's requests in format 1 that are under way can be logged.
     pub fn is_upgraded(&self, device: &str) -> bool {
         self.upgraded.contains(device)
-    }
-
-    /// A device's gaps, if it has raised its generation, as it does before it steps over a write.
-    pub fn gaps(&self, device: &str) -> Option<Vec<Gap>> {
-        (self.generation(device) > 0).then(|| self.gaps.get(device).cloned().unwrap_or_default())
     }
 
     pub(super) fn set_generation(&mut self, device: &str, generation: u64) {

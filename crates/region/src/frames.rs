@@ -13,7 +13,7 @@ pub fn open_frame(sealed: &[u8]) -> std::result::Result<Frame, WireError> {
     }
 }
 
-pub fn from_format_1(v1::Frame { first, writes, vectors, .. }: v1::Frame) -> Frame {
+fn from_format_1(v1::Frame { first, writes, vectors, .. }: v1::Frame) -> Frame {
     let write = |v1::Write { key, action }| match action {
         v1::Action::Add { payload } => Write { key, time: 0, payload: Some(payload) },
         v1::Action::Delete => Write { key, time: 0, payload: None },

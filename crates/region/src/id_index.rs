@@ -23,10 +23,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
-use super::history::RawRecord;
-use super::live_captures::{Reach, Wanted};
+use super::live_captures::Wanted;
 use super::replay::WINDOW;
-use super::{Head, Region, Replay};
+use super::{Region, Replay};
 
 /// The segments of one level that make one of the next.
 const FAN_OUT: u64 = 32;
@@ -193,13 +192,6 @@ impl Replay {
         let sources = slot.entry.ops.iter().filter(|op| chosen(op)).flat_map(|op| op.sources(true));
         let bytes = sources.map(|source| source.piece.len as usize).sum();
         self.region.context.jobs.log_searches.take(bytes).await
-    }
-
-    /// The live held captures among `ids`, as of `head`.
-    pub async fn find_held(&self, ids: &BTreeSet<String>, head: &Head) -> Result<Vec<RawRecord>> {
-        let slots = head.state.deleted_slot..=head.slot;
-        let found = self.find_captures(ids, Reach::of(head, None), slots).await?;
-        Ok(found.highest.into_values().filter_map(|it| Some(it.held?.record)).collect())
     }
 
     /// Builds the segments of the slots that this node has seen since it last did, so that a promotion

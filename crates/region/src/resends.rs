@@ -1,17 +1,16 @@
 //! Logging the writes that a restore has lost, and that their device sends again.
 //!
 //! Such a write first came before all that the back office has written to this store since the loss.
-//! Timestamps mostly say so. But a patch has none, nor has an upload in format 1, and a snapshot stamps
+//! Timestamps mostly say so. But a patch has none, and a snapshot stamps
 //! its writes before it knows of the loss. Wherever a resend would undo such a write, that is logged
 //! again behind it, in the same slot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use cellsync_admin::Action;
-use cellsync_protocol::v2::{TIME_UNITS_PER_MS, Timestamp, WriteId};
+use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId, capture_id, split_capture_id};
 use cellsync_store::log::{ATTEMPTS, Body, Slot};
 use cellsync_store::{Error, Result};
@@ -28,9 +27,6 @@ use super::{
     Streams, Timestamps, Undone, Upload, Write,
 };
 
-/// For how long after a restore an upload in format 1 may count as resent.
-const LONGEST_WAIT: Duration = Duration::from_hours(30 * 24);
-
 /// What is known of a restore that may have lost a device's writes.
 #[derive(Clone, Copy, Debug)]
 pub struct Loss {
@@ -40,16 +36,6 @@ pub struct Loss {
     pub version: u64,
     /// So did every slot from after this time of the store, if the device has named one.
     pub store_ms: Option<u64>,
-    /// The last of them, if a device that uploads in format 1 has named it, and it isn't logged yet.
-    pub last_write: Option<WriteId>,
-}
-
-impl Loss {
-    /// Whether its restore was under 30 days before this time of the store.
-    pub fn is_recent(&self, now_ms: u64) -> bool {
-        Duration::from_millis(now_ms.saturating_sub(self.version / TIME_UNITS_PER_MS))
-            < LONGEST_WAIT
-    }
 }
 
 /// An upload that may have lost writes, with what has followed those.
@@ -75,9 +61,6 @@ struct Later {
     patch: Option<String>,
     /// The highest of the device's writes after that record.
     by_device: Option<Timestamp>,
-    /// Whether the back office needed no lost add to write it: the log has an earlier write of the
-    /// device's, which is looked up only in format 1, or the whole region was deleted.
-    is_explained: bool,
 }
 
 /// What a search of some slots has found.
@@ -98,8 +81,6 @@ struct Sent {
     id: String,
     time: u64,
     is_add: bool,
-    /// Whether it comes no later than [`Loss::last_write`].
-    is_known_lost: bool,
 }
 
 impl Later {
@@ -160,24 +141,17 @@ impl Resend {
     pub(super) fn repeat_after(&self, op: &Op, state: &RegionState, body: &mut Body) -> Option<Op> {
         let (Op::Upload(upload) | Op::StoredUpload { upload, .. }) = op else { return None };
         let mut highest = BTreeMap::<&str, (Timestamp, &Sent)>::new();
-        let mut corrected = BTreeSet::new();
         for sent in &self.sent {
             let Some(run) = upload.runs.iter().find(|run| run.has(sent.name)) else { continue };
             let timestamp = upload.timestamp(run, sent.time);
-            // It may be new. But the back office can have known an id only from its first add.
-            let is_first_add = sent.is_add && !self.later[&sent.id].is_explained;
-            if upload.is_of_format_1() && !sent.is_known_lost && !is_first_add {
-                corrected.insert(&*sent.id);
-            }
             if highest.get(&*sent.id).is_none_or(|(earlier, _)| timestamp.beats(*earlier)) {
                 highest.insert(&sent.id, (timestamp, sent));
             }
         }
-        highest.retain(|id, (_, sent)| sent.time <= self.loss.time && !corrected.contains(id));
+        highest.retain(|_, (_, sent)| sent.time <= self.loss.time);
         let (mut changes, mut timestamps) = (Vec::new(), Vec::new());
-        // An add of release 0.3.0 may be a new correction, which a patch of the old record must not change.
-        let takes_patches =
-            upload.shared && (upload.is_of_format_1() || self.upload().resent.is_some());
+        // An add that is not called a resend may be a new correction, which a patch of the old record must not change.
+        let takes_patches = upload.shared && self.upload().resent.is_some();
         for (id, (resent, sent)) in highest {
             if let Some(change) = self.later[id].undone_by(id, resent, sent.is_add && takes_patches)
             {
@@ -207,15 +181,13 @@ fn last_office_slot(state: &RegionState) -> u64 {
 }
 
 /// An upload's writes. It is [`Error::Gone`] if its frames have to be sent inline for that.
-fn writes_of(upload: &Upload, mut last_lost: Option<WriteId>) -> Result<Vec<Sent>> {
+fn writes_of(upload: &Upload) -> Result<Vec<Sent>> {
     let mut all = Vec::new();
     for part in &upload.parts {
         let sent = |seq, key: &str, time, is_add| {
             let (name, id) =
                 (WriteId { stream: part.stream, seq }, capture_id(&upload.device, key));
-            let is_known_lost =
-                last_lost.is_some_and(|it| it.stream != part.stream || seq <= it.seq);
-            Sent { name, id, time, is_add, is_known_lost }
+            Sent { name, id, time, is_add }
         };
         match &part.frames {
             Frames::Unneeded => {
@@ -229,7 +201,6 @@ fn writes_of(upload: &Upload, mut last_lost: Option<WriteId>) -> Result<Vec<Sent
             }
             Frames::Stored(_) => return Err(Error::Gone("the upload's ids are needed".into())),
         }
-        last_lost.take_if(|last| last.stream == part.stream && last.seq < part.seqs.end);
     }
     Ok(all)
 }
@@ -256,18 +227,14 @@ impl Replay {
             let search = async {
                 let slots = self.first_slot_after(loss, &head).await?..=head.slot;
                 let mut found = self.later_writes(device, &wanted, slots.clone(), None).await?;
-                // Writes in format 1 have no times of their own.
                 let may_beat = |time| parts.iter().any(|it| !(1..=time).contains(it.times.end()));
                 if found.later.is_empty() && !found.sweep_time.is_some_and(may_beat) {
                     return Ok(Default::default());
                 }
-                let mut sent = writes_of(write.upload(), loss.last_write);
+                let mut sent = writes_of(write.upload());
                 if let (Ok(sent), Some(_)) = (&sent, found.sweep_time) {
                     found =
                         self.later_writes(device, &wanted, slots, Some((sent, published))).await?;
-                }
-                if sent.is_ok() && parts.iter().all(|part| *part.times.end() == 0) {
-                    self.note_written(&mut found.later, &head).await?;
                 }
                 sent.iter_mut().for_each(|sent| sent.retain(|it| found.later.contains_key(&it.id)));
                 Ok((found.later, Some(sent)))
@@ -294,21 +261,6 @@ impl Replay {
             }
         }
         Err(self.region.log.contended())
-    }
-
-    async fn note_written(&self, later: &mut BTreeMap<String, Later>, head: &Head) -> Result<()> {
-        let wanted = Wanted::new(&later.keys().cloned().collect(), 0, 0);
-        let (floor, read) = (self.region.log.floor().await?, |slot| self.acts_on(&wanted, slot));
-        let mut reads = self.search_log(&wanted, 1..=head.slot, floor, &read);
-        while let Some((_, acts)) = reads.try_next().await? {
-            for (.., act) in acts {
-                let Act::Upload(run) = act else { continue };
-                for write in run.writes {
-                    later.entry(write.id).and_modify(|later| later.is_explained = true);
-                }
-            }
-        }
-        Ok(())
     }
 
     /// The first kept slot that came after a `loss`. It is past `head` if the back office has written none.
@@ -373,7 +325,6 @@ impl Replay {
                         for Sent { id, .. } in sent.filter(|it| is_open(&it.id)) {
                             let later = found.entry(id.clone()).or_default();
                             later.record = Some((Change::Delete(id.clone()), timestamps.of(id)));
-                            later.is_explained = true;
                         }
                         break 'search;
                     }

@@ -1,7 +1,7 @@
 //! The cloud, as the source of a region's downloads.
 
 use cellsync_host::Host;
-use cellsync_protocol::{Digest, Proof, Resource, routes, seal};
+use cellsync_protocol::{Digest, Resource, routes, seal};
 use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
 
@@ -62,14 +62,7 @@ fn source_error(failure: Failure) -> Error {
 #[async_trait::async_trait]
 impl<R: Region> Source for Remote<'_, R> {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
-        match (self.download(self.fetch(resource, offset), sink).await, resource) {
-            // A node of 0.3.0 can't read the request.
-            (
-                Err(Failure::Status { status: StatusCode::BAD_REQUEST, message: Some(_), .. }),
-                Resource::Proof { .. },
-            ) if offset == 0 => sink(&seal(&Proof(None))),
-            (outcome, _) => outcome.map_err(source_error)?,
-        }
+        self.download(self.fetch(resource, offset), sink).await.map_err(source_error)?
     }
 
     fn has_sketches(&self) -> bool {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::{Date, HistoryId, Question, Standing, UploadHead};
+use cellsync_protocol::{MAX_UPLOAD_STREAMS, WireError};
 use tokio::time::Instant;
 
 use crate::batch::{WriteSet, question, question_bytes};
@@ -25,7 +25,6 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(3600);
 const FEWEST_DATES: usize = 16;
 const MOST_DATES: usize = 128;
 const DATE_BYTES: usize = 20;
-const AHEAD_MS: u64 = 2000;
 
 /// What a stream's status depends on, beside the logs.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,7 +113,6 @@ impl<T: Tablet> Syncer<T> {
         let polled = polled.filter(|(standing, _)| {
             let is_read = |region| standing.witnesses.iter().any(|it| it.region == region);
             Basis::of(standing).write_regions.into_iter().all(is_read)
-                && !self.is_ahead_of(standing)
         });
         while self.surveyed.lock().is_void() {
             let mut lane = self.uploads.lock().await;
@@ -134,13 +132,6 @@ impl<T: Tablet> Syncer<T> {
             }
         }
         Ok(())
-    }
-
-    /// Whether the calendar is well ahead of the only clock that a reply tells of. Which of the two is
-    /// wrong then depends on whether the node is of 0.3.0, and asking for a date shows that.
-    fn is_ahead_of(&self, standing: &Standing) -> bool {
-        standing.node_ms.is_none()
-            && (1..self.host.clock.unix_ms().saturating_sub(AHEAD_MS)).contains(&standing.store_ms)
     }
 
     /// Sees one request of a survey through.
@@ -183,7 +174,10 @@ impl<T: Tablet> Syncer<T> {
         findings.lacks_a_region = !reply.damaged_regions.is_empty();
         findings.is_floor_used = reply.is_floor_used == Some(true);
         findings.clues = reply.clues.unwrap_or(findings.clues);
-        findings.dates.take_reply(&std::mem::take(&mut survey.dates), reply.shifts);
+        // No reply may keep a survey asking for ever.
+        if !findings.dates.take_reply(&std::mem::take(&mut survey.dates), reply.shifts) {
+            return Err(WireError::Malformed("it lacks a date that was asked for").into());
+        }
         // A copy of the folder may have sent the writes of a newer stream, whose times then stand.
         let mut asked = self.tablet.surveyed_streams(Some(&findings.standing));
         asked.extend(findings.statuses.iter().map(|(id, _)| *id));
@@ -198,13 +192,7 @@ impl<T: Tablet> Syncer<T> {
         }
         let fitting = (uploads.pace.question_bytes() / DATE_BYTES).clamp(FEWEST_DATES, MOST_DATES);
         survey.dates.extend(self.tablet.dates_to_ask(Some(findings)).into_iter().take(fitting));
-        if survey.dates.is_empty()
-            && self.is_ahead_of(&findings.standing)
-            && findings.dates.shift_of(0).is_none()
-        {
-            survey.dates.push(Date { open: 0, shift: 0 });
-        }
-        if !survey.dates.is_empty() && !findings.dates.is_unsupported {
+        if !survey.dates.is_empty() {
             let proposed = survey.dates.iter().filter(|date| date.shift != 0);
             findings.dates.proposed = proposed.map(|date| date.open).collect();
             let mut part = findings.clone();

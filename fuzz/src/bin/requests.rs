@@ -5,7 +5,6 @@ use bytes::Bytes;
 use cellsync_cloud::ImportPart;
 use cellsync_fuzz::cloud::{Cloud, KEY};
 use cellsync_fuzz::{DIM, Edit, edited, resealed, runtime, vector};
-use cellsync_protocol::v1::*;
 use cellsync_protocol::*;
 use serde_json::{Value, json};
 
@@ -39,28 +38,17 @@ async fn run(target: u8, edits: &[Edit]) {
     admin("POST", "regions/r/parts", part).await;
     admin("POST", "regions/r/import", text(2, json!({"parts": [name]}))).await;
 
-    let first = Position { stream: StreamId([1; 12]), seq: 1 };
-    let writes = [Action::Add { payload: "1".into() }, Action::Delete]
-        .map(|action| Write { key: "k".into(), action });
-    let frame = Frame {
-        first,
-        after: None,
-        writes: writes.into(),
-        vectors: PackedVectors::pack(&vector(3), Dtype::F32),
-    };
-    let head = seal(&UploadHead { nonce: [0; 8], streams: vec![first.stream], generation: None });
-    let upload = [resealed(&head, edits_of(3)), resealed(&seal(&frame), edits_of(4))].concat();
-    call(&node, token, "POST", &routes::upload("r"), upload).await;
-
+    let deletes_stream = StreamId([1; 12]);
     let first_id = v2::WriteId { stream: StreamId([2; 12]), seq: 1 };
     let write = |time, payload| v2::Write { key: "k".into(), time, payload };
     let head = v2::UploadHead {
         questions: vec![
             v2::Question { stream: first_id.stream, home: Some("r".into()) },
-            v2::Question { stream: first.stream, home: None },
+            v2::Question { stream: deletes_stream, home: None },
         ],
         announced: vec![v2::WriteId { seq: 5, ..first_id }],
         survey: true,
+        asks_mode: Some(true),
         ..Default::default()
     };
     let adds = v2::Frame {
@@ -70,13 +58,16 @@ async fn run(target: u8, edits: &[Edit]) {
         vectors: PackedVectors::pack_tightly(&vector(5), Dtype::F32),
     };
     let deletes = v2::Frame {
-        first: v2::WriteId { stream: first.stream, seq: 4 },
+        first: v2::WriteId { stream: deletes_stream, seq: 4 },
         scope: v2::Scope::WriteRegions,
         writes: vec![write(9, None)],
         vectors: PackedVectors::default(),
     };
     let messages = [v2::seal(&head), v2::seal(&adds), v2::seal(&deletes)];
-    let upload = (9..).zip(messages).flat_map(|(number, it)| resealed(&it, edits_of(number)));
+    let upload = [3, 4, 11]
+        .into_iter()
+        .zip(messages)
+        .flat_map(|(number, it)| resealed(&it, edits_of(number)));
     let reply = call(&node, token, "POST", &routes::upload("r"), upload.collect()).await;
     let witnesses = v2::open(&reply).map(|reply: v2::UploadReply| reply.standing.witnesses);
     let poll = v2::Poll {
@@ -95,22 +86,18 @@ async fn run(target: u8, edits: &[Edit]) {
         text(5, json!({"vector": vector(4), "k": 3, "filter": filter})),
     )
     .await;
-    let poll = Poll {
-        holds: Some(Manifest::default().held()),
-        confirmed: Some(first),
-        ..Default::default()
-    };
+    let poll = v1::Poll { holds: Some(Manifest::default().held()), ..Default::default() };
     call(&node, token, "POST", &routes::poll("r"), resealed(&seal(&poll), edits_of(6))).await;
     let picks = vec![Pick { cell: 0, positions: vec![0..1, 1..2] }];
     let resource = resealed(&seal(&Resource::Records { version: 2, picks }), edits_of(7));
     call(&node, token, "POST", &routes::fetch("r", 0), resource).await;
 
-    // A device's first request of format 2 ends those of format 1, so these come last.
     let first = v2::WriteId { stream: StreamId([2; 12]), seq: 1 };
     let head = v2::UploadHead {
         questions: vec![v2::Question { stream: first.stream, home: Some("r".into()) }],
         announced: vec![first],
         survey: true,
+        asks_mode: Some(true),
         ..Default::default()
     };
     let write = |payload: Option<&str>| v2::Write {

@@ -13,13 +13,13 @@ use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, MemberSet, Resource, open, routes};
 use cellsync_region::caller::Caller;
 use cellsync_server::{ApiError, Path, Query, read_body};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::auth::{Access, token_revoked};
 use super::leaving::has_overstayed;
 use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
 use super::sync::reply;
-use super::{Answer, RegionName, Shared};
+use super::{Answer, RegionName, Shared, too_old};
 use crate::node::Cloud;
 
 /// How many downloads a node puts together at once for one token.
@@ -29,14 +29,6 @@ const TURNS_OF_TOKEN: usize = 4;
 pub(super) struct Span {
     offset: usize,
     limit: Option<usize>,
-}
-
-/// How a device wants its receipts.
-#[derive(Clone, Copy, Default, Serialize)]
-struct ReceiptTerms {
-    /// The manifest that they must come with.
-    target: Option<Digest>,
-    is_paged: bool,
 }
 
 pub(super) async fn fetch(
@@ -50,13 +42,16 @@ pub(super) async fn fetch(
     let body = read_body(body, MAX_SYNC_BYTES).await?;
     let resource = open(&body).map_err(ApiError::invalid)?;
     check_reads(&cloud, &access, &region).await?;
+    // An older tablet would take the first page of its receipts for all of them.
+    if receipts_through(&resource).is_some() && !parts.headers.contains_key(routes::PAGED_HEADER) {
+        return Err(too_old::refusal());
+    }
     // The whole of it, which devices at other offsets can share.
     parts.uri = routes::fetch(&region, 0).parse().expect("a region's name is safe in a path");
     let from_writer = async { forward(&cloud, &region, &parts, || body).await.answer };
     let target = parts.headers.get(routes::TARGET_HEADER);
     let target = target.and_then(|digest| digest.to_str().ok()?.parse().ok());
-    let terms = ReceiptTerms { target, is_paged: parts.headers.contains_key(routes::PAGED_HEADER) };
-    let bytes = read(&cloud, &access, &region, &resource, terms, from_writer).await?;
+    let bytes = read(&cloud, &access, &region, &resource, target, from_writer).await?;
     if offset > bytes.len() {
         return Err(ApiError::gone("the offset is past the end of the download"));
     }
@@ -74,12 +69,7 @@ pub(super) async fn pack(
 ) -> Answer<Response> {
     let (region, digest) = named(&cloud, &access, path).await?;
     let pack = Resource::Pack(digest);
-    cacheable(
-        &asked,
-        digest,
-        read(&cloud, &access, &region, &pack, Default::default(), async { None }),
-    )
-    .await
+    cacheable(&asked, digest, read(&cloud, &access, &region, &pack, None, async { None })).await
 }
 
 pub(super) async fn records(
@@ -97,12 +87,7 @@ pub(super) async fn records(
     if true_name != name {
         return Err(ApiError::gone("the version has other records than those named"));
     }
-    cacheable(
-        &asked,
-        tag,
-        read(&cloud, &access, &region, &resource, Default::default(), async { None }),
-    )
-    .await
+    cacheable(&asked, tag, read(&cloud, &access, &region, &resource, None, async { None })).await
 }
 
 /// The region and the digest in a path that the device may read.
@@ -174,16 +159,16 @@ fn first_span(range: &Range, len: u64) -> Option<std::ops::Range<u64>> {
 }
 
 /// A resource, by way of the download cache. If it isn't there, it comes `from_writer` or else from
-/// the store.
+/// the store. Receipts must come with the manifest `target`.
 async fn read(
     cloud: &Cloud,
     access: &Access,
     region: &str,
     resource: &Resource,
-    terms: ReceiptTerms,
+    target: Option<Digest>,
     from_writer: impl Future<Output = Option<Response<Bytes>>>,
 ) -> Answer<Bytes> {
-    let owner = receipts_through(resource).map(|_| (&access.device, terms));
+    let owner = receipts_through(resource).map(|_| (&access.device, target));
     let (download_cache, name) =
         (&cloud.download_cache, Digest::of_value(&(region, owner, resource)));
     if let Some(bytes) = download_cache.get(name) {
@@ -209,7 +194,7 @@ async fn read(
             let caller = Caller::current().expect("a download needs a token");
             tokio::select! {
                 biased;
-                bytes = Box::pin(make(cloud, access, region, resource, terms)) => bytes?,
+                bytes = Box::pin(make(cloud, access, region, resource, target)) => bytes?,
                 () = caller.until_revoked() => return Err(token_revoked()),
             }
         }
@@ -223,7 +208,7 @@ async fn make(
     access: &Access,
     region: &str,
     resource: &Resource,
-    terms: ReceiptTerms,
+    target: Option<Digest>,
 ) -> Answer<Bytes> {
     let (device, control) = (&access.device, access.control());
     let _turn = cloud.download_turns.take(&access.account(), TURNS_OF_TOKEN).await;
@@ -238,16 +223,11 @@ async fn make(
     };
     let publication = &cloud.served(control, region)?.publication;
     if let Some(through) = receipts_through(resource)
-        && !publication.has_version(through, terms.target).await?
+        && !publication.has_version(through, target).await?
     {
         return Err(ApiError::gone("that version is of another history"));
     }
-    Ok(match *resource {
-        Resource::ReceiptsV2 { after, through } if terms.is_paged => {
-            publication.receipt_page(device, after, through).await?
-        }
-        _ => publication.resource(device, resource).await?,
-    })
+    Ok(publication.resource(device, resource).await?)
 }
 
 fn receipts_through(resource: &Resource) -> Option<u64> {

@@ -12,7 +12,7 @@ use axum::{Extension, middleware};
 use bytes::Bytes;
 use cellsync_admin::CaptureMode;
 use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
-use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, routes, seal};
+use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, open, routes, seal, v1};
 use cellsync_publisher::Holdings;
 use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
@@ -20,7 +20,7 @@ use cellsync_server::{ApiError, read_body};
 use super::auth::{Access, Need};
 use super::leaving::{has_overstayed, resume_move};
 use super::relay::MAX_SYNC_BYTES;
-use super::{Answer, RegionName, Shared, release_0_2, standing};
+use super::{Answer, RegionName, Shared, standing};
 use crate::Error;
 use crate::control::{Control, Edit};
 use crate::node::health::Report;
@@ -34,10 +34,11 @@ pub(super) fn reply(bytes: impl Into<Body>) -> Response {
     ([(CONTENT_TYPE, routes::CONTENT_TYPE)], bytes.into()).into_response()
 }
 
-/// The order to wipe, as the answer to the poll in `body`.
+/// The order to wipe, as the answer to the poll in `body`. A lost tablet is never upgraded, so that
+/// may be in format 1.
 pub(super) fn wipe_order(body: &[u8]) -> Option<Response> {
     let nonce = v2::open(body).ok().map(|poll: Poll| poll.nonce);
-    let nonce = nonce.or_else(|| release_0_2::poll_nonce(body))?;
+    let nonce = nonce.or_else(|| open(body).ok().map(|poll: v1::Poll| poll.nonce))?;
     Some(reply(seal(&WipeOrder { nonce })))
 }
 
@@ -85,12 +86,12 @@ pub(super) struct Answered {
 }
 
 /// What a device should do about a region.
-pub(super) struct Advice {
+struct Advice {
     /// There is none for a region that the device neither reads nor has written.
-    pub head: Option<Head>,
-    pub version: u64,
-    pub keep_captures: u64,
-    pub next: Next,
+    head: Option<Head>,
+    version: u64,
+    keep_captures: u64,
+    next: Next,
 }
 
 /// Answers the poll in `body`.
@@ -102,10 +103,6 @@ pub(super) async fn answer(
     body: &[u8],
     freshness: Freshness,
 ) -> Answer<Answered> {
-    if !Kind::PollV2.is_kind_of(body) {
-        let answer = release_0_2::answer_poll(cloud, access, region, headers, body, freshness);
-        return Box::pin(answer).await;
-    }
     let poll: Poll = v2::open(body).map_err(ApiError::invalid)?;
     standing::check_witnesses(cloud, &poll.witnesses).await?;
     let resumed = match freshness {
@@ -133,7 +130,7 @@ pub(super) async fn answer(
 }
 
 /// Decides a device's next step, and notes its health.
-pub(super) async fn advise(
+async fn advise(
     cloud: &Cloud,
     access: &Access,
     region: &str,
@@ -193,7 +190,7 @@ pub(super) async fn advise(
             in_step: next == Next::InStep,
             forked: next == Next::Forked,
             download,
-            health: cellsync_protocol::v1::Health { pending, free_bytes, build, last_error },
+            health: v1::Health { pending, free_bytes, build, last_error },
         };
         cloud.health.record(name, region, report);
     }
@@ -230,15 +227,7 @@ async fn next_step(
     if let Ok(published) = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await {
         published?;
     }
-    let Poll { holds, damaged, receipts_through, receipts_of, .. } = *poll;
-    let holdings = cellsync_protocol::v1::Poll {
-        holds,
-        damaged,
-        receipts_through,
-        receipts_of,
-        ..Default::default()
-    };
-    let next = served.publication.next_towards(device, &holdings, head, goal).await?;
+    let next = served.publication.next_towards(device, poll, head, goal).await?;
     // A comparison keeps what the last one has fetched, so starting again once costs little.
     if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =
         (pending, &next)

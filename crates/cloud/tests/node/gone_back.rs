@@ -102,9 +102,6 @@ async fn a_tablets_witness_closes_every_node_and_those_that_start_later() {
         assert_eq!(poll(&ahead, &one, &seen).await, closed());
         for node in [&other, &snapshot.start_idle().await] {
             assert_eq!(poll(&stolen, node, &[]).await, closed());
-            let old = OldTablet::from(stolen.clone());
-            assert_eq!(old.poll(node, &Default::default()).await, Err(503));
-            assert_eq!(old.send(node, OldTablet::body(&[1], &[])).await.status(), 503);
             assert_eq!(stolen.send(node, Tablet::body(&[1], &[])).await.status(), 503);
             assert!(is_read_only(node).await);
         }

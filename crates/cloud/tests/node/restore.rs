@@ -15,7 +15,6 @@ mod late_writes;
 mod lost_time;
 mod model;
 mod notes;
-mod old_tablets;
 mod parting;
 mod random;
 mod revivals;

@@ -62,13 +62,13 @@ pub(super) fn agreed_time(clock: &Clock, findings: &Findings, reading: Reading) 
     };
     let [store, node] = [*store_ms, node_ms.unwrap_or(*store_ms)].map(vote);
     // The store's time lags by any outage that it hasn't counted. So it outvotes no later clock along
-    // with a calendar that both show to be slow, or with a node of 0.3.0, which doesn't tell its own.
+    // with a calendar that both show to be slow.
     // But a calendar that is roughly right by the store's time bears that out against a node further off,
     // if it has run since they agreed. Across a reboot it may have missed the same outage.
     let is_slow = calendar + TOLERANCE < store.min(node);
     let bears_out = clock.saw_cloud_agree == Some(reading.steady.clock)
         && store.abs_diff(calendar) < SLACK.min(node.saturating_sub(store));
-    if (is_slow && !bears_out) || findings.dates.is_unsupported {
+    if is_slow && !bears_out {
         return calendar.max(store).max(node);
     }
     let mut votes = [calendar, store, node];
@@ -183,11 +183,9 @@ impl Dater<'_> {
         let has_rival = highest >= origin || self.findings.lacks_a_region;
         let may_lag = if has_rival { TIME_UNITS_PER_MS } else { TOLERANCE };
         // A copy that never learnt of the date would take its writes for later than the cloud has them.
-        let may_lead = if self.findings.dates.is_unsupported { u64::MAX } else { TOLERANCE };
-        let near = earliest.max(date.saturating_sub(may_lag))..=date.saturating_add(may_lead);
-        // The cloud keeps no shift of 0, so one unit stands for none. A node of 0.3.0 keeps none at all.
-        let unmoved = origin + u64::from(!self.findings.dates.is_unsupported);
-        if near.contains(&origin) { unmoved } else { date }
+        let near = earliest.max(date.saturating_sub(may_lag))..=date.saturating_add(TOLERANCE);
+        // The cloud keeps no shift of 0, so one unit stands for none.
+        if near.contains(&origin) { origin + 1 } else { date }
     }
 }
 
@@ -243,7 +241,7 @@ impl Table {
             self.spans.set(start, Some(span));
         }
         let (now, clock) = (agreed_time(&self.clock, findings, reading), self.clock.edit_lazily());
-        if findings.standing.node_ms.is_none() && !findings.dates.is_unsupported {
+        if findings.standing.node_ms.is_none() {
             clock.saw_cloud_agree = Some(reading.steady.clock);
         }
         clock.calendar_lead = time_of(reading.calendar_ms).checked_sub(now).filter(|&it| it > 0);

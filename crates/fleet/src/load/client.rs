@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use cellsync_host::Host;
 use cellsync_protocol::v2::{
-    Frame, Health, Receipt, Receipts, Refusal, Scope, SeqSet, Standing, TIME_UNITS_PER_MS,
+    Frame, Health, Receipt, ReceiptPage, Refusal, Scope, SeqSet, Standing, TIME_UNITS_PER_MS,
     Timestamp, Witness, Write, WriteId, open, seal,
 };
 use cellsync_protocol::{
@@ -87,7 +87,9 @@ impl State {
 pub struct Download {
     step: Step,
     pack: blake3::Hasher,
+    /// What has arrived of the page after `pages`.
     receipts: Vec<u8>,
+    pages: Vec<ReceiptPage>,
 }
 
 impl LightClient {
@@ -326,12 +328,12 @@ impl Region for LightRegion {
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
-        Ok(Download { step, pack: blake3::Hasher::new(), receipts: Vec::new() })
+        Ok(Download { step, pack: blake3::Hasher::new(), receipts: Vec::new(), pages: Vec::new() })
     }
 
     async fn download(
         &self,
-        Download { step, pack, receipts }: &mut Download,
+        Download { step, pack, receipts, pages }: &mut Download,
         source: &dyn Source,
     ) -> cellsync_replica::Result<Vec<Receipt>> {
         if let Route::Pack { digest, bytes } = step.route {
@@ -352,17 +354,22 @@ impl Region for LightRegion {
                 return Err(WireError::Damaged.into());
             }
         }
-        let Some(after) = step.receipts_after else { return Ok(Vec::new()) };
-        if open::<Receipts>(receipts).is_err() {
-            let resource = Resource::ReceiptsV2 { after, through: step.target.version };
-            let offset = receipts.len() as u64;
-            let mut keep = |bytes: &[u8]| {
-                receipts.extend_from_slice(bytes);
-                Ok(())
-            };
-            source.read(&resource, offset, &mut keep).await?;
+        while let Some(after) = pages.last().map_or(step.receipts_after, |page| page.more_after) {
+            if open::<ReceiptPage>(receipts).is_err() {
+                let resource = Resource::ReceiptsV2 { after, through: step.target.version };
+                let offset = receipts.len() as u64;
+                let mut keep = |bytes: &[u8]| {
+                    receipts.extend_from_slice(bytes);
+                    Ok(())
+                };
+                source
+                    .read_receipts(step.target.held().digest, &resource, offset, &mut keep)
+                    .await?;
+            }
+            pages.push(open(receipts)?);
+            receipts.clear();
         }
-        Ok(open::<Receipts>(receipts)?.receipts)
+        Ok(pages.iter().flat_map(|page| page.receipts.clone()).collect())
     }
 
     fn install(

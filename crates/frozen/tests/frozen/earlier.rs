@@ -1,5 +1,5 @@
-//! What only releases before 0.2.0 left: codes with no fingerprint, and nodes and tablets that
-//! are too old to be served.
+//! What only releases before 0.2.0 left: codes with no fingerprint, and nodes that are too old
+//! to run beside.
 
 use cellsync::Capture;
 use cellsync_frozen::Recorder;
@@ -45,20 +45,4 @@ async fn a_node_that_beats_only_every_two_minutes_stops_a_restore() {
     };
     let (outcome, ()) = tokio::join!(biased; backup.restore_after(lost, Default::default()), beat);
     assert!(outcome.unwrap_err().to_string().contains("https://cloud.example"));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_tablet_of_the_first_release_delivers_its_captures_and_is_told_to_upgrade() {
-    let release = Release("0.1.0");
-    let cloud = release.cloud("store").await;
-    for exchange in release.recording() {
-        let reply = cloud.send(exchange.request().unwrap()).await.unwrap();
-        if exchange.path.ends_with("/upload") {
-            assert_eq!(reply.body(), &exchange.reply_body);
-        } else if exchange.path.ends_with("/poll") {
-            let refusal: Value = serde_json::from_slice(reply.body()).unwrap();
-            assert_eq!(refusal["error"]["code"], "tablet_too_old");
-        }
-    }
-    assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));
 }

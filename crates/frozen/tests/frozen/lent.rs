@@ -55,14 +55,19 @@ async fn a_lent_tablet_finds_each_record_by_its_words_as_it_opens_and_after_upke
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_cursor_still_gives_the_next_page() {
+async fn an_old_cursor_gives_the_next_page_unless_it_is_of_0_3() {
     let dir = LENT.copy_of("tablet");
     let tablet = LENT.tablet(&dir, unused_link());
     let first_pages: [Found; 3] = serde_json::from_str(&LENT.text("cursors.json")).unwrap();
     let ids = |found: &Found| BTreeSet::from_iter(found.hits.iter().map(|hit| hit.id.clone()));
     for (search, first) in paged_searches().into_iter().zip(&first_pages) {
         let two_pages = tablet.search(search.clone().k(2 * first.hits.len())).unwrap();
-        let second = tablet.search(search.after(&first.next)).unwrap();
+        let second = tablet.search(search.after(&first.next));
+        if super::BUILD == "0.3.0" {
+            assert!(second.is_err());
+            continue;
+        }
+        let second = second.unwrap();
         assert_eq!(second.hits.len(), first.hits.len());
         assert_eq!(ids(&second), &ids(&two_pages) - &ids(first));
     }

@@ -11,6 +11,7 @@ mod v0_1_0 {
     mod both_upgraded;
     mod conversion;
     mod files;
+    mod refused;
 }
 
 #[path = "."]
@@ -24,7 +25,7 @@ mod c35b7ec {
     mod files;
     mod health;
     mod recovery;
-    mod sync;
+    mod refused;
 }
 
 #[path = "."]
@@ -41,7 +42,7 @@ mod v0_2_0 {
     mod health;
     mod owed;
     mod recovery;
-    mod sync;
+    mod refused;
 }
 
 #[path = "."]
@@ -59,7 +60,7 @@ mod v0_3_0 {
     mod lent;
     mod owed;
     mod recovery;
-    mod sync_2;
+    mod refused;
 }
 
 #[path = "."]

@@ -4,13 +4,12 @@
 //! record, and a neighbour that one page missed would lie before that score for good.
 //!
 //! The text is URL-safe base64 of a [`Header`] in postcard, the hashes, which [`Hashes`] they are,
-//! and an xxh3 of all that. Nodes of release 0.3.0 read it too.
+//! and an xxh3 of all that.
 
 use std::sync::OnceLock;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::name::{MAX_SECOND_HASH, Name, Names, REGION_BITS};
@@ -24,11 +23,9 @@ pub const MAX_PAGED_HITS: usize = 10_000;
 /// leaves room in a request's body.
 const MAX_NAMES: usize = 40_000;
 
-/// Which of each name's hashes a cursor has. It takes less room than one, so release 0.3.0 drops it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// Which of each name's hashes a cursor has. This takes less room than a hash.
+#[derive(Clone, Copy, Debug)]
 enum Hashes {
-    /// Release 0.3.0 has made or continued it.
-    First,
     Both,
     /// It has no room for both. So many first ones are left over.
     Second {
@@ -37,14 +34,27 @@ enum Hashes {
 }
 
 impl Hashes {
-    /// Release 0.3.0 must take a cursor without first hashes for none.
+    fn encode(self) -> Vec<u8> {
+        match self {
+            Hashes::Both => vec![1],
+            Hashes::Second { strays } => postcard::to_stdvec(&(2u8, strays)).expect("plain data"),
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Hashes> {
+        match bytes {
+            [1] => Some(Hashes::Both),
+            [2, strays @ ..] => Some(Hashes::Second { strays: postcard::from_bytes(strays).ok()? }),
+            _ => None,
+        }
+    }
+
     fn checksum(self, body: &[u8]) -> [u8; 8] {
         xxh3_64_with_seed(body, matches!(self, Hashes::Second { .. }).into()).to_le_bytes()
     }
 
     fn of(self, Name(both): &Name) -> &[u64] {
         match self {
-            Hashes::First => &both[..1],
             Hashes::Both => both,
             Hashes::Second { .. } => &both[1..],
         }
@@ -89,7 +99,7 @@ impl Cursor {
         let ((query, hits, scale), shown) = postcard::take_from_bytes::<Header>(body).ok()?;
         let scale = scale.map(OnceLock::from).unwrap_or_default();
         let (shown, rest) = shown.as_chunks();
-        let hashes = postcard::from_bytes(rest).unwrap_or(Hashes::First);
+        let hashes = Hashes::decode(rest)?;
         (hashes.checksum(body) == *checksum).then_some(())?;
         Some(Cursor { query, hits, scale, shown: shown.to_vec(), hashes })
     }
@@ -119,7 +129,6 @@ impl Cursor {
     pub fn advanced(&self, hits: usize, names: &[Name]) -> String {
         let count = names.len()
             + match self.hashes {
-                Hashes::First => self.shown.len(),
                 Hashes::Both => self.shown.len() / 2,
                 Hashes::Second { strays } => self.shown.len().saturating_sub(strays.into()),
             };
@@ -139,7 +148,7 @@ impl Cursor {
             shown.sort();
             bytes.extend(shown.as_flattened());
         }
-        bytes.extend(postcard::to_stdvec(&hashes).expect("plain data"));
+        bytes.extend(hashes.encode());
         bytes.extend(hashes.checksum(&bytes));
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }

@@ -7,8 +7,7 @@ pub(super) const REGION_BITS: u64 = (1 << 20) - 1;
 /// Second hashes sort before all but a few first ones, so that a long cursor can drop those.
 pub(super) const MAX_SECOND_HASH: u64 = u64::MAX >> 7;
 
-/// Two hashes. The first is the one that release 0.3.0 reads in a cursor, and a writer can make it
-/// collide. The second is a BLAKE3 that differs from search to search.
+/// Two hashes. A writer can make the first collide. The second is a BLAKE3 that differs from search to search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Name(pub [u64; 2]);
 

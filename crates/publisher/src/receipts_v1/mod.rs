@@ -1,7 +1,7 @@
 //! The receipts of sync format 1, for the devices that have uploaded in that format.
 //!
-//! Only those receipts tell what became of such uploads. This module, its tree and the draft's
-//! `receipts_v1` go when 0.2.0's tablets are no longer served.
+//! Only those receipts tell what became of such uploads. No tablet makes one now, but a folder that was
+//! converted from 0.2.0 retires its old writes by them.
 
 mod remake;
 mod undo;
@@ -11,15 +11,14 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use cellsync_codec::Key;
-use cellsync_protocol::v1::{Position, Receipt, Receipts};
-use cellsync_protocol::{seal, split_capture_id};
+use cellsync_protocol::split_capture_id;
+use cellsync_protocol::v1::{Position, Receipt};
 use cellsync_region::history::{Change, LoggedChange, RawRecord};
 use cellsync_store::{Error, Result};
 
 pub use self::remake::remake;
 pub use self::undo::{InForce, must_be_reread};
 use super::Publication;
-use super::publish::Latest;
 use super::receipts::{entries, entry};
 use super::snapshot::{IdHash, Trees};
 use super::storage::{Blobs, Edits, Entry, Tree, decode, encode};
@@ -71,29 +70,6 @@ pub async fn read(
 }
 
 impl Publication {
-    /// The envelope of a device's receipts of the versions above `after`, up to `through`.
-    pub(super) async fn receipts_v1(
-        &self,
-        device: &str,
-        after: u64,
-        through: u64,
-    ) -> Result<Bytes> {
-        let read = |snapshot: Latest| async move {
-            let _room = self.room_for_receipts(&snapshot, device, after..through, 0).await?;
-            read(&self.blobs, &snapshot.trees.receipts_v1, device, after, through).await
-        };
-        Ok(seal(&Receipts(self.reading_receipts(through, read).await?)).into())
-    }
-
-    /// All of a device's receipts, with those that wait for the version after the newest, which is
-    /// `version` or a later one.
-    pub async fn all_receipts(&self, device: &str, version: u64) -> Result<Vec<Receipt>> {
-        self.reading(version, |snapshot| async move {
-            read(&self.blobs, &snapshot.trees.receipts_v1, device, 0, u64::MAX).await
-        })
-        .await
-    }
-
     /// Those of these captures' ids that a `version`, which was published alone, wrote or deleted.
     pub async fn touched_in(&self, version: u64, ids: &[String]) -> Result<Vec<String>> {
         let devices =

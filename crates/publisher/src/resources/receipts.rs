@@ -19,12 +19,17 @@ const MOST_BYTES: usize = 224 << 20;
 
 impl Publication {
     /// The first [`ReceiptPage`] of a device's receipts of the versions above `after`, up to `through`.
-    pub async fn receipt_page(&self, device: &str, after: u64, through: u64) -> Result<Bytes> {
+    pub(crate) async fn receipt_page(
+        &self,
+        device: &str,
+        after: u64,
+        through: u64,
+    ) -> Result<Bytes> {
         self.receipts(device, after, through, self.shared.tuning.step_bytes as usize).await
     }
 
     /// The same for a page of about `most_bytes`.
-    pub(super) async fn receipts(
+    pub(crate) async fn receipts(
         &self,
         device: &str,
         after: u64,
@@ -71,7 +76,7 @@ impl Publication {
         }
         if bytes > MOST_BYTES {
             return Err(Error::Overloaded(format!(
-                "{device:?} has more receipts than fit in one piece: upgrade that tablet, or enroll it \
+                "{device:?} has more receipts than fit in one piece: enroll it \
                  under a new name once it has uploaded its captures"
             )));
         }

@@ -204,7 +204,7 @@ impl Told {
 }
 
 async fn sealed_receipts(node: &Publisher, device: &str, after: u64, through: u64) -> bytes::Bytes {
-    node.region(REGION).resource(device, &Resource::ReceiptsV2 { after, through }).await.unwrap()
+    node.region(REGION).receipts(device, after, through, usize::MAX).await.unwrap()
 }
 
 async fn receipts(node: &Publisher, device: &str, after: u64, through: u64) -> Vec<Receipt> {

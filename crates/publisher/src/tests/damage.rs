@@ -410,7 +410,7 @@ async fn only_a_tablet_that_lacks_receipts_which_are_gone_from_the_log_too_is_to
     let refusal = region.next("ada", &behind.poll(), world.head()).await.unwrap_err();
     assert!(refusal.to_string().contains("under a new name"), "{refusal}");
     let after = behind.receipts_through;
-    let first_step = Resource::Receipts { after, through: after + 2 };
+    let first_step = Resource::ReceiptsV2 { after, through: after + 2 };
     assert!(matches!(region.resource("ada", &first_step).await, Err(Error::Damaged(_))));
     world.log([logged("bo", 0, 1, true)]);
     check_goes_on(&mut world, &node, in_step).await;

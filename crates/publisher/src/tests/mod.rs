@@ -21,8 +21,8 @@ use std::sync::Arc;
 use cellsync_admin::ImportPart;
 use cellsync_codec::{Key, Metric};
 use cellsync_host::{Host, MemoryDisk};
-use cellsync_protocol::v1::{Poll, Position, Receipt, Receipts};
-use cellsync_protocol::v2::Timestamp;
+use cellsync_protocol::v1::{Position, Receipt, Receipts};
+use cellsync_protocol::v2::{Poll, ReceiptPage, Timestamp};
 use cellsync_protocol::{Collection, Dtype, Manifest, Next, Resource, Route, Step, StreamId, open};
 use cellsync_region::DeviceTimes;
 use cellsync_region::history::{Change, Commit, History, LoggedChange, RawRecord, Undo};
@@ -368,10 +368,15 @@ impl Tablet {
         let link = Link(&region, &self.name, Mutex::new(&mut self.downloaded));
         let mut receipts = Vec::new();
         if let Some(after) = step.receipts_after {
-            let due = Resource::Receipts { after, through: step.target.version };
+            let due = Resource::ReceiptsV2 { after, through: step.target.version };
             match region.resource(&self.name, &due).await {
                 Err(Error::Gone(_)) => return false,
-                sealed => Receipts(receipts) = open(&sealed.unwrap()).unwrap(),
+                sealed => {
+                    let page: ReceiptPage = cellsync_protocol::v2::open(&sealed.unwrap()).unwrap();
+                    receipts.extend(
+                        page.of_format_1.iter().flat_map(|it| open::<Receipts>(it).unwrap().0),
+                    );
+                }
             }
         }
         let published = region.covering(0).await.unwrap().manifest.version;

@@ -26,7 +26,7 @@ async fn region_with_deletes(
 }
 
 #[tokio::test(start_paused = true)]
-async fn short_pages_come_to_what_an_older_device_gets_whole() {
+async fn short_pages_come_to_what_one_long_page_has() {
     let (_world, node) = region_with_deletes(PublishTuning::tiny(), 60, 20).await;
     let (region, mut paged, mut next) = (node.region(REGION), Vec::new(), Some(0));
     while let Some(after) = next {
@@ -36,7 +36,7 @@ async fn short_pages_come_to_what_an_older_device_gets_whole() {
         paged.extend(receipts);
         next = more_after;
     }
-    let whole = region.resource("t", &Resource::ReceiptsV2 { after: 0, through: 60 }).await;
+    let whole = region.receipts("t", 0, 60, usize::MAX).await;
     assert_eq!(paged.len(), 1200);
     assert!(whole.unwrap() == v2::seal(&v2::Receipts { receipts: paged, ..Default::default() }));
 }

@@ -439,7 +439,8 @@ async fn a_download_that_names_what_is_not_there_is_refused() {
             Err(Error::Invalid(_))
         ));
     }
-    for resource in [Resource::Table { version: 99 }, Resource::Receipts { after: 0, through: 99 }]
+    for resource in
+        [Resource::Table { version: 99 }, Resource::ReceiptsV2 { after: 0, through: 99 }]
     {
         assert!(matches!(
             node.region(REGION).resource("ada", &resource).await,

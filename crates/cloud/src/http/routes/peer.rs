@@ -1,22 +1,20 @@
 //! The routes by which devices upload, and those that nodes call on each other.
 
-use axum::middleware::{from_fn, from_fn_with_state};
+use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 
 use super::{Need, Route, RouteBuilder, Table};
 use crate::cluster::PING_PATH;
-use crate::http::{defer, features, operate, regions, relay, release_0_2, search, upload};
+use crate::http::{defer, operate, regions, relay, search, upload};
 use crate::node::health::UNSAVED_PATH;
 use crate::node::status::REGIONS_STATUS_PATH;
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let upload = serve
         .naming_writer(post(upload::upload))
-        .route_layer(from_fn(features::name_features))
         .route_layer(from_fn_with_state(serve.0.clone(), defer::defer));
     vec![
         ("/sync/v1/regions/{region}/upload", upload),
-        ("/peer/v1/regions/{region}/upload", post(release_0_2::log_reference)),
         ("/peer/v2/regions/{region}/upload", post(upload::serve_writer_call)),
         ("/peer/v2/regions/{region}/streams", post(upload::serve_writer_call)),
         ("/peer/v2/search", serve.here(Need::Peer, post(search::serve_share))),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::http::request::Parts;
 use bytes::Bytes;
-use cellsync_protocol::WireError;
+use cellsync_protocol::v2::{self, UploadReply};
 use cellsync_region::Limits;
 use cellsync_server::ApiError;
 
@@ -18,8 +18,7 @@ use crate::node::Cloud;
 const SHORT_CHUNK_BYTES: usize = 128 << 10;
 
 /// Some frames with their upload's head, all still sealed. It is logged as an upload of its own.
-#[derive(Clone)]
-pub(in crate::http) struct Chunk<'a> {
+pub(super) struct Chunk<'a> {
     pub cloud: &'a Arc<Cloud>,
     pub region: &'a str,
     pub request: &'a Parts,
@@ -50,18 +49,17 @@ impl Chunk<'_> {
     }
 
     /// Has the region's writer log the whole chunk, or else does that `here`.
-    pub async fn log_at_writer<Reply>(
+    pub async fn log_at_writer(
         &self,
-        open_reply: fn(&[u8]) -> Result<Reply, WireError>,
-        here: impl Future<Output = Answer<Reply>>,
-    ) -> Answer<Reply> {
+        here: impl Future<Output = Answer<UploadReply>>,
+    ) -> Answer<UploadReply> {
         let whole = || [std::slice::from_ref(self.head), &self.frames].concat().concat().into();
         let Forwarded { answer, in_doubt } =
             forward(self.cloud, self.region, self.request, whole).await;
         let outcome = match answer {
             None => here.await,
             Some(answer) => {
-                relayed(answer).and_then(|body| open_reply(&body).map_err(ApiError::internal))
+                relayed(answer).and_then(|body| v2::open(&body).map_err(ApiError::internal))
             }
         };
         outcome.map_err(|error| {

@@ -93,7 +93,7 @@ pub(in crate::http) async fn serve_writer_call(
 }
 
 /// The device whose token another node has checked, and sent along.
-pub(in crate::http) fn relayed_caller(cloud: &Arc<Cloud>, headers: &HeaderMap) -> Answer<Caller> {
+fn relayed_caller(cloud: &Arc<Cloud>, headers: &HeaderMap) -> Answer<Caller> {
     let token = bearer(headers)?.parse().map_err(ApiError::invalid)?;
     Ok(Caller::new(cloud.clone(), Credential::Token(token)))
 }

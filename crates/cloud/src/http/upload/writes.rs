@@ -41,7 +41,7 @@ pub(super) async fn log(chunk: &Chunk<'_>) -> Answer<UploadReply> {
         let access = authorize(chunk, &head).await?;
         log_in_regions(chunk, &access, &head, check(chunk, &access).await?).await
     };
-    chunk.log_at_writer(v2::open, Box::pin(inline)).await
+    chunk.log_at_writer(Box::pin(inline)).await
 }
 
 /// Stores the frames from here. There is no reply if they have to go to the writer instead.
@@ -179,9 +179,7 @@ async fn log_in_regions(
     let overruled =
         (!contested.is_empty()).then(|| Box::pin(overruled::find(chunk, access, contested)));
     let overruled = OptionFuture::from(overruled).await.unwrap_or_default();
-    let status = |(at, question)| {
-        stream_status(question, at, head.asks_mode == Some(true), access, &reports, &overruled)
-    };
+    let status = |(at, question)| stream_status(question, at, access, &reports, &overruled);
     Ok(UploadReply {
         nonce: head.nonce,
         standing,
@@ -234,7 +232,6 @@ fn shares<'a>(
 fn stream_status(
     question: &Question,
     at: usize,
-    asks_mode: bool,
     access: &Access,
     reports: &BTreeMap<&str, RegionReport>,
     overruled: &[v2::WriteId],
@@ -255,10 +252,6 @@ fn stream_status(
         logged: logged.unwrap_or_default(),
         announced: announced.unwrap_or(0),
         overruled: overruled.last().map(|_| overruled),
-        is_held: question
-            .home
-            .as_deref()
-            .filter(|_| asks_mode)
-            .and_then(|home| Some(reports.get(home)?.holds_captures)),
+        is_held: question.home.as_deref().and_then(|home| Some(reports.get(home)?.holds_captures)),
     }
 }

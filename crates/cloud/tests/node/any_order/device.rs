@@ -11,7 +11,7 @@ use cellsync_protocol::v2::{
 use cellsync_protocol::{Dtype, Next, PackedVectors, StreamId, routes};
 use serde_json::{Value, json};
 
-use crate::rig::{Member, OldTablet, vector};
+use crate::rig::{Member, Tablet, vector};
 
 pub fn stream(number: u16) -> StreamId {
     let mut id = [0; 12];
@@ -63,7 +63,7 @@ pub fn survey(streams: &[(u16, Option<&str>)]) -> UploadHead {
 }
 
 pub fn body(head: &UploadHead, frames: &[Vec<u8>]) -> Vec<u8> {
-    [seal(head), frames.concat()].concat()
+    [seal(&UploadHead { asks_mode: Some(true), ..head.clone() }), frames.concat()].concat()
 }
 
 /// For each stream of a reply, the first and the last number of each range that is logged.
@@ -89,18 +89,19 @@ pub async fn payload(node: &Member, region: &str, id: &str) -> Value {
 /// The device `t`.
 #[derive(Clone)]
 pub struct Device {
-    /// The same device as it would speak in format 1.
-    pub old: OldTablet,
+    pub token: String,
+    pub region: String,
 }
 
 impl Device {
     pub async fn enroll(node: &Member, region: &str) -> Device {
-        Device { old: OldTablet::enroll(node, "t", region).await }
+        let Tablet { token, region } = Tablet::enroll(node, "t", region).await;
+        Device { token, region }
     }
 
     /// The same device, sending to another region.
     pub fn at(&self, region: &str) -> Device {
-        Device { old: OldTablet { region: region.into(), ..self.old.clone() } }
+        Device { region: region.into(), ..self.clone() }
     }
 
     /// Makes `region` exist, and moves the device there.
@@ -111,8 +112,8 @@ impl Device {
     }
 
     pub async fn send(&self, node: &Member, body: impl Into<Body>) -> Response<Bytes> {
-        let line = format!("POST {}", routes::upload(&self.old.region));
-        node.with_key(&self.old.token).send_bytes(&line, body).await
+        let line = format!("POST {}", routes::upload(&self.region));
+        node.with_key(&self.token).send_bytes(&line, body).await
     }
 
     /// Makes an upload, which must succeed.
@@ -128,8 +129,8 @@ impl Device {
     }
 
     pub async fn send_poll(&self, node: &Member, poll: &Poll) -> Response<Bytes> {
-        let line = format!("POST {}", routes::poll(&self.old.region));
-        node.with_key(&self.old.token).send_bytes(&line, seal(poll)).await
+        let line = format!("POST {}", routes::poll(&self.region));
+        node.with_key(&self.token).send_bytes(&line, seal(poll)).await
     }
 
     /// The poll that the device makes once it has downloaded its region.

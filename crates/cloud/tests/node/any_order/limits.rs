@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::device::*;
 use super::{NORTH, numbered};
-use crate::rig::{Cluster, OldTablet};
+use crate::rig::Cluster;
 
 #[tokio::test(start_paused = true)]
 async fn a_time_beyond_any_calendar_is_taken_only_a_step_above_the_devices_highest() {
@@ -82,7 +82,7 @@ async fn a_token_that_announces_streams_without_end_is_stopped_until_it_is_repla
     let token = node.ok("POST /v1/devices", replace).await["tokens"][0].take();
     let refused = device.send(&node, upload(4)).await;
     assert_eq!(refusal(&refused), (401, codes::BAD_TOKEN.into()));
-    device.old.token = token.as_str().unwrap().into();
+    device.token = token.as_str().unwrap().into();
     assert_eq!(device.send(&node, upload(4)).await.status(), 200);
 }
 
@@ -106,8 +106,6 @@ async fn an_upload_that_makes_no_sense_is_refused_and_changes_nothing() {
         body(&plain(), &[home((1, 1), &[])]),
         body(&plain(), &[numbered(1, 1..=65)]),
         body(&plain(), &[everywhere((1, 1), &[add("a", 1)])]),
-        body(&plain(), &[OldTablet::frame((1, 1), None, &[crate::rig::add("a")])]),
-        OldTablet::body(&[], &[sound]),
     ];
     for (at, body) in bodies.into_iter().enumerate() {
         assert_eq!(device.send(&node, body).await.status(), 400, "body {at}");

@@ -6,7 +6,6 @@ mod damage;
 mod damaged_logs;
 mod device;
 mod limits;
-mod mixed_formats;
 mod moves;
 mod polls;
 mod promotions;

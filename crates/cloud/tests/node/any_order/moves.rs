@@ -148,9 +148,9 @@ async fn captures_that_bring_a_deleted_region_back_are_warned_of_until_they_are_
 /// Whether a device that `holds` an old version of its region is offered the next, and may fetch it.
 async fn is_served(device: &Device, node: &Member, holds: &Poll) -> bool {
     let is_offered = matches!(device.poll(node, holds).await.next, Next::Step(_));
-    let line = format!("POST {}", routes::fetch(&device.old.region, 0));
-    let table = seal(&Resource::Table { version: node.region(&device.old.region).await.0 });
-    let fetched = node.with_key(&device.old.token).send_bytes(&line, table).await;
+    let line = format!("POST {}", routes::fetch(&device.region, 0));
+    let table = seal(&Resource::Table { version: node.region(&device.region).await.0 });
+    let fetched = node.with_key(&device.token).send_bytes(&line, table).await;
     if !is_offered {
         assert_eq!(refusal(&fetched), (403, codes::NOT_ASSIGNED.into()));
     }
@@ -241,7 +241,7 @@ async fn a_new_token_is_served_an_old_region_only_if_it_has_a_version_of_that() 
         let (mut device, holds) = device_behind_in_north(&node).await;
         node.ok("PUT /v1/devices/t", json!({"regions": ["south"], "drop_first": drop_first})).await;
         let tokens = node.ok("POST /v1/devices", replace.clone()).await;
-        device.old.token = tokens["tokens"][0].as_str().unwrap().into();
+        device.token = tokens["tokens"][0].as_str().unwrap().into();
         let made_up = holds.holds.map(|held| Held { digest: Digest([1; 16]), ..held });
         for claim in [None, made_up, Some(Manifest::default().held())] {
             assert!(!is_served(&device, &node, &Poll { holds: claim, ..Poll::default() }).await);

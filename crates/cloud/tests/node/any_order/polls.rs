@@ -11,9 +11,9 @@ use super::device::*;
 use crate::rig::{Cluster, Member, wait};
 
 fn hold(device: &Device, node: &Member, poll: &Poll, settings: &str) -> JoinHandle<PollReply> {
-    let sender = node.with_key(&device.old.token);
+    let sender = node.with_key(&device.token);
     let request = sender
-        .request(&format!("POST {}", routes::poll(&device.old.region)))
+        .request(&format!("POST {}", routes::poll(&device.region)))
         .header(routes::HOLD_HEADER, 45)
         .header(routes::SETTINGS_HEADER, settings);
     let request = request.body(Body::from(seal(poll))).unwrap();

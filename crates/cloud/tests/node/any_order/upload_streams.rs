@@ -31,7 +31,7 @@ impl OpenStream {
     async fn to(node: &Member, device: &Device) -> OpenStream {
         let (body, chunks) = unbounded();
         let request =
-            node.with_key(&device.old.token).request(&format!("POST {}", routes::upload("north")));
+            node.with_key(&device.token).request(&format!("POST {}", routes::upload("north")));
         let chunks = Body::from_stream(chunks.map(Ok::<_, Infallible>));
         let request = request.header("content-type", CONTENT_TYPE).body(chunks).unwrap();
         let reply = node.router.clone().oneshot(request).await.unwrap();

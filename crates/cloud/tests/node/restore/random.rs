@@ -22,8 +22,6 @@ struct History {
     now: Moment,
     /// Whether it writes to a snapshot that has yet to be restored.
     is_early: bool,
-    /// Whether the tablet is one of 0.2.0.
-    is_old: bool,
     frames: BTreeMap<Moment, Vec<u8>>,
     /// Those of every store that it has had.
     versions: Vec<(Moment, u64)>,
@@ -50,7 +48,6 @@ impl History {
             random,
             now,
             is_early: false,
-            is_old: false,
             frames,
             versions,
             backups,
@@ -144,17 +141,8 @@ impl History {
     async fn upload(&mut self, write: Write, op: Op) {
         let seq = self.frames.len() as u64 + 1;
         let first = (1 + u8::from(self.is_early), seq);
-        let frame = if self.is_old {
-            let after = (seq > 1 && !self.is_early).then(|| (1, seq - 1));
-            let frame = OldTablet::frame(first, after, &[write]);
-            let tablet = OldTablet::from(self.tablet.clone());
-            tablet.upload(&self.node, &[], std::slice::from_ref(&frame)).await;
-            frame
-        } else {
-            let frame = self.tablet.new_frame(&self.node, first, &[write]).await;
-            self.tablet.upload(&self.node, &[], std::slice::from_ref(&frame)).await;
-            frame
-        };
+        let frame = self.tablet.new_frame(&self.node, first, &[write]).await;
+        self.tablet.upload(&self.node, &[], std::slice::from_ref(&frame)).await;
         self.frames.insert(self.now, frame);
         self.note(op);
     }
@@ -341,19 +329,8 @@ async fn a_restore_that_is_killed_after_any_write_comes_to_the_same() {
 
 #[tokio::test(start_paused = true)]
 async fn what_a_snapshot_takes_before_it_is_restored_comes_after_all_that_is_carried_over() {
-    // The feed may end with an older capture of a live one's id.
-    let promote = async |node: &Member, ids| _ = node.promote_at_every_cursor(ids).await;
-    restore_written_snapshots(false, promote).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn what_a_snapshot_takes_from_an_old_tablet_comes_after_all_that_is_carried_over() {
-    restore_written_snapshots(true, async |node, ids| _ = node.promote_newest(ids).await).await;
-}
-
-async fn restore_written_snapshots(is_old: bool, promote: impl AsyncFn(&Member, Vec<String>)) {
     for seed in 0..200_u64 {
-        let mut history = History { is_old, ..History::new(seed).await };
+        let mut history = History::new(seed).await;
         for step in 0..24 {
             history.write().await;
             if step == 9 {
@@ -374,8 +351,10 @@ async fn restore_written_snapshots(is_old: bool, promote: impl AsyncFn(&Member, 
         }
         restore(&history.node, &lost, false).await.unwrap();
         let model = history.model.restored_after(&lost_model);
+        // The feed may end with an older capture of a live one's id.
+        let promote = async |node: &Member, ids| _ = node.promote_at_every_cursor(ids).await;
         let (mut found, mut expected) =
-            (observe_promoting(&history.cluster, &promote).await, model.state().to_json());
+            (observe_promoting(&history.cluster, promote).await, model.state().to_json());
         // Its feed is in the order of arrival.
         _ = (found["feed"].take(), expected["feed"].take());
         assert_eq!(found, expected, "seed {seed}: {model:?}");

@@ -349,22 +349,6 @@ async fn the_lost_authority_replaces_one_that_a_node_has_made_on_a_snapshot() {
     assert!(tls == lost.stored("tls").await, "the node's authority stays");
 }
 
-#[tokio::test(start_paused = true)]
-async fn without_the_lost_store_a_delete_holds_when_an_old_tablet_sends_its_capture_again() {
-    let (lost, node, tablet) = cloud().await;
-    let tablet = OldTablet::from(tablet);
-    let backup = lost.backup();
-    tablet.capture(&node, 1).await;
-    let restored = backup.start_idle().await;
-    restored.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    for _ in 0..2 {
-        restored.ok(CHANGE, json!({"delete": ["t/1"]})).await;
-        tablet.capture(&restored, 1).await;
-        assert_eq!(present(&restored, "t%2F1").await, "");
-    }
-    assert_eq!(restored.captured("north").await, ["t/1"]);
-}
-
 /// Only dates could tell these logs from those of a capture that the lost store had before the delete.
 #[tokio::test(start_paused = true)]
 async fn a_snapshots_delete_beats_a_capture_of_both_stores_whichever_had_it_first() {

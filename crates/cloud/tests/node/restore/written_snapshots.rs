@@ -1,8 +1,5 @@
 //! A snapshot that has taken writes before its restore, of which the lost store had some too.
 
-use cellsync_protocol::v1::{Poll, Receipt, Receipts};
-use cellsync_protocol::{Next, Resource, open, routes, seal};
-
 use super::carrying::promoted;
 use super::*;
 
@@ -176,50 +173,6 @@ async fn a_record_that_either_store_had_deleted_is_not_back_from_under_a_wrongly
     }
 }
 
-async fn all_receipts(tablet: &OldTablet, node: &Member) -> Vec<Receipt> {
-    let all = seal(&Resource::Receipts { after: 0, through: node.region("north").await.0 });
-    let answer = tablet.post(node, &routes::fetch("north", 0), all).await;
-    open::<Receipts>(answer.body()).unwrap().0
-}
-
-/// Such a receipt ends even the held captures whose slots are collected, and whose ids nobody knows.
-#[tokio::test(start_paused = true)]
-async fn an_old_tablet_hears_of_a_lost_deletion_of_its_region_before_its_later_captures() {
-    for has_later_capture in [false, true] {
-        let (lost, node, tablet) = cloud("hold").await;
-        let tablet = OldTablet::from(tablet);
-        node.upsert("south", &["a"]).await;
-        tablet.capture(&node, 1).await;
-        let cursor = node.get("/v1/regions/north/captures").await["next"].take();
-        node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
-        let snapshot = lost.backup().start_idle().await;
-        node.ok("PUT /v1/devices/t", json!({"regions": ["south"]})).await;
-        node.ok("DELETE /v1/regions/north", Value::Null).await;
-        node.hold("north").await;
-        node.ok("PUT /v1/devices/t", json!({"regions": ["north"]})).await;
-        if has_later_capture {
-            tablet.capture(&snapshot, 2).await;
-        }
-        snapshot.upsert("north", &["a"]).await;
-        snapshot.region("north").await;
-        let step = async |poll| match tablet.poll(&snapshot, &poll).await.unwrap().next {
-            Next::Step(step) => step,
-            _ => panic!("no step"),
-        };
-        let held = step(Poll::default()).await.target.held();
-        restore(&snapshot, &lost, false).await.unwrap();
-
-        let receipts = all_receipts(&tablet, &snapshot).await.into_iter();
-        let told = Vec::from_iter(receipts.filter_map(|receipt| match receipt {
-            Receipt::Logged { upto, .. } => Some(Some(upto.seq)),
-            Receipt::Touched(key) => (key == Receipt::whole_region()).then_some(None),
-        }));
-        assert_eq!(told, [Some(1), None, Some(2)][..2 + usize::from(has_later_capture)]);
-        let poll = Poll { holds: Some(held), receipts_through: held.version, ..Poll::default() };
-        assert!(!has_later_capture || step(poll).await.receipts_after == Some(0));
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_was_written_to_refuses_a_cursor_past_an_undone_promotion() {
     let (lost, node, tablet) = cloud("hold").await;
@@ -245,41 +198,6 @@ async fn a_snapshot_that_was_written_to_refuses_a_cursor_past_an_undone_promotio
     }
     assert!(promoted(&snapshot, "t/2").await);
     assert_eq!(present(&snapshot, "a t%2F2").await, "a t%2F2");
-}
-
-/// A 0.2.0 tablet searches no capture that its receipts call shared.
-#[tokio::test(start_paused = true)]
-async fn an_old_tablets_receipts_call_a_capture_held_once_a_restore_has_held_it_again() {
-    let (lost, node, tablet) = cloud("share").await;
-    let tablet = OldTablet::from(tablet);
-    let snapshot = lost.backup().start_idle().await;
-    for (seq, mode) in (1..).zip(["share", "hold", "hold", "share", "hold"]) {
-        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
-        tablet.capture(&node, seq).await;
-    }
-    let frame = OldTablet::frame((1, 1), None, &["1", "2", "3", "4"].map(add));
-    tablet.upload(&snapshot, &[], &[frame]).await;
-    snapshot.region("north").await;
-    tablet.capture(&snapshot, 5).await;
-    let step = async |poll| {
-        snapshot.region("north").await;
-        let Next::Step(step) = tablet.poll(&snapshot, &poll).await.unwrap().next else {
-            panic!("no step")
-        };
-        step
-    };
-    let held = step(Poll::default()).await.target.held();
-    restore(&snapshot, &lost, false).await.unwrap();
-    let next =
-        step(Poll { holds: Some(held), receipts_through: held.version, ..Poll::default() }).await;
-    assert_eq!((next.restored, next.receipts_after), (true, Some(0)), "it keeps its old receipts");
-
-    let receipts = all_receipts(&tablet, &snapshot).await;
-    let logged = receipts.into_iter().filter_map(|receipt| match receipt {
-        Receipt::Logged { upto, shared } => Some((upto.seq, shared)),
-        Receipt::Touched(_) => None,
-    });
-    assert_eq!(Vec::from_iter(logged), [(1, true), (3, false), (4, true), (5, false)]);
 }
 
 #[tokio::test(start_paused = true)]

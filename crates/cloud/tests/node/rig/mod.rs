@@ -1,7 +1,6 @@
 //! A cluster in memory, and ways to talk to it.
 
 mod calendar;
-mod old_tablet;
 mod store;
 mod tablet;
 
@@ -20,7 +19,6 @@ use cellsync_protocol::{Deferred, open};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
-pub use old_tablet::OldTablet;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 pub use store::{Dates, Link, Mishap, Tail};

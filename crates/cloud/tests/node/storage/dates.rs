@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use cellsync_protocol::v2::{Health, Poll};
 use cellsync_protocol::{Digest, Token, v1};
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
+use object_store::local::LocalFileSystem;
+use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
 
 use super::calendars::{DAY, cluster};
@@ -99,7 +101,7 @@ async fn the_date_on_an_old_nodes_heartbeat_ages_nothing() {
     start_old_node(&cluster, 3, seconds(3600)).await.abort();
     dates.note_written("nodes/old-3");
     let node = cluster.start_idle().await;
-    OldTablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
+    Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     cluster.kill(&node);
     cluster.objects.delete(&"clock".into()).await.unwrap();
     tokio::time::sleep(40 * DAY).await;
@@ -128,7 +130,7 @@ async fn a_restart_after_an_upgrade_under_a_calendar_that_was_behind_ages_nothin
     }
 
     let slow = cluster.start_misdated(-40).await;
-    OldTablet::enroll(&slow, "t", "south").await.capture(&slow, 1).await;
+    Tablet::enroll(&slow, "t", "south").await.capture(&slow, 1).await;
     cluster.kill(&slow);
     let node = cluster.start().await;
     tokio::time::sleep(DAY).await;
@@ -161,34 +163,24 @@ async fn nodes_agree_on_what_came_last_though_one_started_with_a_wrong_calendar(
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upgrade_under_a_calendar_that_has_misdated_an_old_nodes_write_ages_nothing() {
+async fn an_upgrade_from_before_0_2_under_a_calendar_that_is_ahead_ages_nothing() {
     let cluster = cluster();
-    start_old_node(&cluster, 3, seconds(3600)).await.abort();
-    let node = cluster.start_idle().await;
-    OldTablet::enroll(&node, "t", "south").await.capture(&node, 1).await;
-    node.calendar.set_error_days(40);
-    node.upsert("north", &["by the old node"]).await;
-    cluster.kill(&node);
-    leave_as_before_0_2(&cluster).await;
+    let frozen = concat!(env!("CARGO_MANIFEST_DIR"), "/../frozen/c35b7ec/store");
+    let frozen = LocalFileSystem::new_with_prefix(frozen).unwrap();
+    for object in frozen.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        let bytes = frozen.get(&object.location).await.unwrap().bytes().await.unwrap();
+        cluster.objects.put(&object.location, bytes.into()).await.unwrap();
+    }
 
     let node = cluster.start_misdated(40).await;
     let warnings = node.get("/v1/status").await["warnings"].to_string();
     assert!(warnings.contains("counts from the upgrade"), "{warnings}");
     cluster.kill(&node);
     let node = cluster.start().await;
+    let cursor = node.get("/v1/regions/north/captures").await["next"].take();
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
     tokio::time::sleep(29 * DAY).await;
-    assert_eq!(node.captured("south").await, ["t/1"], "it is erased early");
+    assert_eq!(node.captured("north").await.len(), 48, "they are erased early");
     tokio::time::sleep(2 * DAY).await;
-    assert_eq!(node.captured("south").await, [""; 0]);
-}
-
-/// Takes the store's time off the ends of the logs, and removes what only later releases store.
-async fn leave_as_before_0_2(cluster: &Cluster) {
-    for log in ["control", "regions/north", "regions/south"] {
-        backdate_last_slot_of(cluster, log).await;
-    }
-    let derived = [cluster.stored("audit").await, cluster.stored("published").await];
-    for name in derived.into_iter().flat_map(BTreeMap::into_keys).chain(["clock".into()]) {
-        cluster.objects.delete(&name.into()).await.unwrap();
-    }
+    assert_eq!(node.captured("north").await, [""; 0]);
 }

@@ -11,10 +11,10 @@ SET_UP := packages debug-build release-build python-install earlier-build ceph-i
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
-# The releases whose nodes and tablets run beside today's.
-RELEASE_0_2_0 := ac708722
-RELEASE_0_3_0 := 72b5460f
+# The release whose nodes and tablets run beside today's.
+RELEASE_0_4_0 := ded54120
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
+earlier := $(target)/releases/$(RELEASE_0_4_0)
 
 # Heads a step's log, and adds its outcome, start and time to the summary.
 define begin
@@ -78,18 +78,14 @@ nginx: debug-build packages
 # From the history, so the clone must not be shallow.
 earlier-build:
 	$(begin)
-	for commit in $(RELEASE_0_2_0) $(RELEASE_0_3_0); do
-	    folder=$(target)/releases/$$commit
-	    mkdir -p $$folder
-	    git archive $$commit | tar -x -C $$folder
-	    nice cargo build --locked --manifest-path $$folder/Cargo.toml --target-dir $(target)/releases/target -p cellsync-cli
-	    cp $(target)/releases/target/debug/cellsync $$folder/cellsync
-	done
+	mkdir -p $(earlier)
+	git archive $(RELEASE_0_4_0) | tar -x -C $(earlier)
+	nice cargo build --locked --manifest-path $(earlier)/Cargo.toml --target-dir $(target)/releases/target -p cellsync-cli
+	cp $(target)/releases/target/debug/cellsync $(earlier)/cellsync
 
 releases: debug-build earlier-build
 	$(begin)
-	CELLSYNC_EARLIER=$(target)/releases/$(RELEASE_0_2_0)/cellsync \
-	    tools/test-some.sh --test commands -- --ignored releases
+	CELLSYNC_EARLIER=$(earlier)/cellsync tools/test-some.sh --test commands -- --ignored releases
 
 # These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
 windows: packages
@@ -132,8 +128,7 @@ python: python-install packages
 
 faults: python-install packages c earlier-build
 	$(begin)
-	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_2_0_BIN=$(target)/releases/$(RELEASE_0_2_0)/cellsync \
-	    CELLSYNC_0_3_0_BIN=$(target)/releases/$(RELEASE_0_3_0)/cellsync \
+	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_4_0_BIN=$(earlier)/cellsync \
 	    CELLSYNC_C_LIB=$(target)/debug/deps/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
 # After the other install, since both have pip build in one folder.

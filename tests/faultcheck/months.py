@@ -1,9 +1,9 @@
 """Plays months of a small fleet, one step at a time, and holds every answer against an exact model.
 
-usage: months.py NEW_FOLDER SEED [STEPS]    with tests/faults/lib on PYTHONPATH, and the
-releases' CELLSYNC_*_BIN
+usage: months.py NEW_FOLDER SEED [STEPS]    with tests/faults/lib on PYTHONPATH, and
+CELLSYNC_0_4_0_BIN
 
-Days pass by libfaketime. Nodes and tablets begin on earlier releases and are upgraded. Capture
+Days pass by libfaketime. Nodes and tablets begin on the release before and are upgraded. Capture
 modes change, tablets move, published blobs
 are damaged, and the store is restored with --lost-store or --accept-loss. Last, deleted records
 must be erased. LEAVE names deeds to leave out.
@@ -35,8 +35,7 @@ DIM, RELEASES = (
     16,
     {
         "new": binary(),
-        "0.3.0": os.environ["CELLSYNC_0_3_0_BIN"],
-        "0.2.0": os.environ["CELLSYNC_0_2_0_BIN"],
+        "0.4.0": os.environ["CELLSYNC_0_4_0_BIN"],
     },
 )
 DEEDS = {
@@ -887,7 +886,7 @@ class Months:
             self.random.choice(list(RELEASES)),
             self.random.choice(("f32", "f16")),
         )
-        releases = self.random.choice((["new"] * 3, list(RELEASES)))
+        releases = self.random.choice((["new"] * 3, ["new", "0.4.0", "0.4.0"]))
         self.say("nodes of", first, "tablets of", releases, self.metric, dtype, "keep", self.keep)
         self.nodes = [
             self.server(

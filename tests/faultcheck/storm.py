@@ -1,7 +1,7 @@
 """Busy tablets and a folder store lose power at random moments. usage: storm.py NEW_FOLDER SEED
 [SECONDS], set up as months.py, as root.
 
-Tablets of three releases sync by themselves, some behind nginx. The seed chooses the metric. The
+Tablets of two releases sync by themselves, some behind nginx. The seed chooses the metric. The
 clients only record, and `check` judges.
 """
 
@@ -103,7 +103,7 @@ def play(rig, folder, seed, seconds, stack):
             rig.load(region, np.array([*map(vector, range(BASE))])),
         )
     tablets = []
-    for n, release in enumerate(["new"] * 4 + ["0.3.0", "0.2.0"]):
+    for n, release in enumerate(["new"] * 4 + ["0.4.0"] * 2):
         token, power = (
             rig.cli("enroll", f"t{n}", "--region", region := ("share", "hold")[(n + seed) % 2]),
             disk(f"d{n}") if release == "new" else None,
@@ -122,16 +122,15 @@ def play(rig, folder, seed, seconds, stack):
     end = now() + seconds
 
     def look(t, **sent):
-        if t.name != "t5":  # 0.2.0 can't count
-            ask(
-                t,
-                "look",
-                "/v1/count",
-                {"by": "b"},
-                lambda a: a | {"groups": [[g["value"], g["count"]] for g in a["groups"]]},
-                region=t.region,
-                **sent,
-            )
+        ask(
+            t,
+            "look",
+            "/v1/count",
+            {"by": "b"},
+            lambda a: a | {"groups": [[g["value"], g["count"]] for g in a["groups"]]},
+            region=t.region,
+            **sent,
+        )
         ask(t, "status", "/v1/status")
 
     def app(t):

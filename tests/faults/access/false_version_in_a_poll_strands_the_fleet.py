@@ -27,7 +27,7 @@ CLAIMED = 1000 if os.environ.get("CONTROL") else 2**52 - 1
 def poll(node, token: str) -> None:
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-    body = cbor2.dumps([bytes(8), [CLAIMED, bytes(16)], False, 0, None, [0, 1 << 40, "0.3.0"], []])
+    body = cbor2.dumps([bytes(8), [CLAIMED, bytes(16)], False, 0, None, [0, 1 << 40, "0.4.0"], []])
     covered = b"CSYN\x02\x12" + struct.pack("<I", len(body)) + body
     link = http.client.HTTPConnection("127.0.0.1", node.port, timeout=60)
     sealed = covered + struct.pack("<Q", xxh3(covered, len(covered)))

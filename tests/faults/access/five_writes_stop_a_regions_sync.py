@@ -61,7 +61,9 @@ def main(rig, _bucket) -> bool:
     def write(key: str, payload: str | None = None, vector: np.ndarray | None = None) -> None:
         seq = next(numbers)
         frame = [[stream, seq], 0, [key, seq, payload], planes(vector) if payload else []]
-        body = sealed(20, [bytes(8), [], [], False, [], False]) + sealed(21, frame)
+        body = sealed(20, [bytes(8), [], [], False, [], False, None, None, None, False]) + sealed(
+            21, frame
+        )
         link = http.client.HTTPConnection("127.0.0.1", node.port, timeout=60)
         link.request("POST", "/sync/v1/regions/r/upload", body, headers)
         link.getresponse().read()

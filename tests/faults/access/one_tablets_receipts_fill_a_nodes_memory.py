@@ -36,9 +36,8 @@ def sealed(form: int, kind: int, body: bytes) -> bytes:
 def post(node, token: str, path: str, body: bytes) -> int:
     link = http.client.HTTPConnection("127.0.0.1", node.port, timeout=100)
     try:
-        link.request(
-            "POST", f"/sync/v1/regions/r/{path}", body, {"Authorization": f"Bearer {token}"}
-        )
+        headers = {"Authorization": f"Bearer {token}", "cellsync-paged": "1"}
+        link.request("POST", f"/sync/v1/regions/r/{path}", body, headers)
         reply = link.getresponse()
         while reply.read(1 << 18):
             pass
@@ -53,7 +52,11 @@ def upload_deletes(node, token: str) -> None:
     """Each upload deletes 384,000 keys that never existed. The control's all have one key."""
     stream, step = os.urandom(12), 0 if os.environ.get("CONTROL") else 1
     for start in range(1, UPLOADS * 384_000, 384_000):
-        parts = [sealed(2, 20, cbor2.dumps([bytes(8), [], [], False, [], False]))]
+        parts = [
+            sealed(
+                2, 20, cbor2.dumps([bytes(8), [], [], False, [], False, None, None, None, False])
+            )
+        ]
         for seq in range(start, start + 384_000, 64):
             writes = [
                 it for n in range(64) for it in (f"{(seq + n) * step:x}", 1 if n else seq, None)

@@ -1,11 +1,11 @@
-"""A node of 0.3.0 answers a repeated enrolment with a token that doesn't work.
+"""A node of the release before answers a repeated enrolment with a token that doesn't work.
 
-In a rolling upgrade the old node is down for a moment. The new one enrols a tablet, and so counts
-wipes in the secret. Its reply is lost, and the repeat, with the same Idempotency-Key, reaches the
-old node. That answers 200 with a secret that has no count, and which no node accepts.
+In a rolling upgrade the old node is down for a moment. The new one enrols a tablet. Its reply is
+lost, and the repeat, with the same Idempotency-Key, reaches the old node. If that derives secrets
+in another way, it answers 200 with one that no node accepts.
 
 Right: a repeat gets the same token, or is refused. With CONTROL=1 the old node stays up. It needs
-CELLSYNC_0_3_0_BIN.
+CELLSYNC_0_4_0_BIN.
 """
 
 import http.client
@@ -32,7 +32,7 @@ def enrol(node):
 def main(rig, _):
     old = node_on(rig, rig.dir / "live")
     boots.close(old)
-    old.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+    old.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     old.start()
     new = node_on(rig, rig.dir / "live")
     new.upsert("r", ["a"], vectors(1))

@@ -41,7 +41,18 @@ def main(rig, _bucket) -> bool:
 
     def upload(streams: int) -> None:
         """One delete in a new stream, and word of further new streams."""
-        head = [bytes(8), [], [[os.urandom(12), 1] for _ in range(streams - 1)], False, [], False]
+        head = [
+            bytes(8),
+            [],
+            [[os.urandom(12), 1] for _ in range(streams - 1)],
+            False,
+            [],
+            False,
+            None,
+            None,
+            None,
+            False,
+        ]
         body = sealed(20, head) + sealed(21, [[os.urandom(12), 1], 0, ["k", 1, None], []])
         link = http.client.HTTPConnection("127.0.0.1", node.port, timeout=60)
         link.request("POST", "/sync/v1/regions/r/upload", body, headers)

@@ -53,7 +53,11 @@ def upload_deletes(node, token: str) -> None:
     """Each upload deletes 384,000 keys that never existed. The control's all have one key."""
     stream, step = os.urandom(12), 0 if os.environ.get("CONTROL") else 1
     for start in range(1, UPLOADS * 384_000, 384_000):
-        parts = [sealed(2, 20, cbor2.dumps([bytes(8), [], [], False, [], False]))]
+        parts = [
+            sealed(
+                2, 20, cbor2.dumps([bytes(8), [], [], False, [], False, None, None, None, False])
+            )
+        ]
         for seq in range(start, start + 384_000, 64):
             writes = [
                 it for n in range(64) for it in (f"{(seq + n) * step:x}", 1 if n else seq, None)

@@ -5,19 +5,19 @@ key there. `restore --lost-store` then adds the first capture to the end of the 
 chooses it must not share the replacement's, which it had rejected. The cloud gave both one time.
 
 Right: the chosen capture's order sorts lower, and promoting it is skipped. The replacement's own
-order promotes that. With CONTROL=1 the tablets are of this release.
+order promotes that.
 """
 
 import json
-import os
 import shutil
 import time
 
 from boots import add
 from bucket import node_on, staged, vectors
+from frozen import image, old, thaw
 
 
-def main(rig, _):
+def past(rig):
     live, snapshot = rig.dir / "live", rig.dir / "snapshot"
     node = node_on(rig, live)
     node.upsert("r", ["a"], vectors(1))
@@ -27,11 +27,7 @@ def main(rig, _):
     def capture(folder, note):
         token = rig.cli("enroll", "t", "--region", "r", "--replace")
         tablet = rig.tablet_on(folder, node.url, token, ["--manual-sync"])
-        if not os.environ.get("CONTROL"):
-            tablet.kill()
-            shutil.rmtree(rig.dir / folder)
-            tablet.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
-            tablet.start()
+        image(tablet, old("0.2.0"))
         tablet.sync()
         add(tablet, "pole-17", note)
         tablet.sync()
@@ -45,8 +41,12 @@ def main(rig, _):
     time.sleep(3)
     node = node_on(rig, snapshot)
     capture("replacement", "rejected")
-    rig.cli("restore", "--store", snapshot, "--lost-store", live)
-    node.start()
+
+
+def main(rig, _):
+    thaw(rig, past)
+    rig.cli("restore", "--store", rig.dir / "snapshot", "--lost-store", rig.dir / "live")
+    node_on(rig, rig.dir / "snapshot")
 
     rejected, chosen = map(json.loads, rig.cli("captures", "--region", "r").splitlines())
     assert [rejected["payload"], chosen["payload"]] == ["rejected", "chosen"]

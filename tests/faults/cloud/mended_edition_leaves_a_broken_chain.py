@@ -2,12 +2,12 @@
 
 The newest edition gets one flipped bit, and a tablet uploads before the operator has copied it
 back. The next edition then follows a stand-in, which has no digest. With the sound edition back,
-`verify` finds "a slot from another history", and a node of 0.3.0 can't read the region. The next
+`verify` finds "a slot from another history", and an earlier node can't read the region. The next
 update exits 0 and takes that into the backup, whose restore then asks for --accept-loss. No object
 is damaged, so there is none that could be copied.
 
 Right: "a sound copy can be put back at any time". CONTROL=1 copies it back before the upload. It
-needs CELLSYNC_0_3_0_BIN.
+needs CELLSYNC_0_4_0_BIN.
 """
 
 import os
@@ -48,10 +48,10 @@ def main(rig, _):
         code, said = attempt(rig, *command)
         print(f"{command[0]} exits {code}: {last_line(said.partition('error: faults')[0])}")
         failed |= code != 0
-    node.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+    node.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     node.start()
     status = status_of(lambda: node.call("GET", "/v1/regions/r/records/a"))
-    print(f"a read on a node of 0.3.0 gets {status}")
+    print(f"a read on a node of 0.4.0 gets {status}")
     return failed or status != 200
 
 

@@ -5,18 +5,17 @@ taken. The tablet resends its lost correction, behind which the cloud repeats th
 office deletes the record, and the tablet applies that. A node takes one unrelated write on the
 snapshot, which is then restored with the lost store. The salvaged repeat ends up after the delete.
 
-Right: promise 3 holds across `restore --lost-store`. CONTROL=1 has the tablet resend before the
-snapshot.
+Right: promise 3 holds across `restore --lost-store`.
 """
 
-import os
 import shutil
 
 from boots import PHOTO, add, delete, found
 from bucket import node_on, staged, vectors
+from frozen import old_tablet, thaw
 
 
-def main(rig, _):
+def past(rig):
     first, second, snapshot = (rig.dir / f"live-{number}" for number in (1, 2, 3))
 
     def serve(store):
@@ -24,28 +23,19 @@ def main(rig, _):
         node.args[node.args.index("--cache") + 1] = f"{store}-cache"
         node.start()
 
-    def correct(note):
-        delete(tablet, "k")
-        add(tablet, "k", note)
-        tablet.sync(30)
-
     node = node_on(rig, first)
     node.upsert("r", ["a"], vectors(1))
-    tablet = rig.tablet("t", node.url)
-    tablet.kill()
-    shutil.rmtree(rig.dir / "t")
-    tablet.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
-    tablet.start()
+    tablet = old_tablet(rig, node, "0.2.0")
     add(tablet, "k", "original")
     tablet.sync(30)
     rig.cli("backup", "--store", first, second)
-    correct("corrected")
+    delete(tablet, "k")
+    add(tablet, "k", "corrected")
+    tablet.sync(30)
     node.kill()
     rig.cli("restore", "--store", second, "--accept-loss")
     serve(second)
     node.change("r", upsert=[{"id": "t/k", "vector": PHOTO, "payload": "upserted"}])
-    if os.environ.get("CONTROL"):
-        tablet.sync(30)
     node.kill()
     shutil.copytree(second, snapshot)
     node.start()
@@ -54,12 +44,15 @@ def main(rig, _):
     tablet.sync(30)
     assert not found(tablet)
 
-    node.kill()
-    serve(snapshot)
+
+def main(rig, _):
+    thawed, second, snapshot = thaw(rig, past), rig.dir / "live-2", rig.dir / "live-3"
+    node = node_on(rig, snapshot)
     node.upsert("r", ["a"], vectors(1, seed=5))
     node.kill()
     rig.cli("restore", "--store", snapshot, "--lost-store", second)
     node.start()
+    tablet = thawed.tablet(node)
     tablet.sync(30)
     answers = [found(node, "/v1/regions/r/search"), found(tablet)]
     print(f"after the restore, the cloud and the tablet have {answers}")

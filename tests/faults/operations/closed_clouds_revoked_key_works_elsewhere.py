@@ -1,12 +1,12 @@
-"""A key that a closed cloud has revoked works on a copy of that store, and on a node of 0.3.0.
+"""A key that a closed cloud has revoked works on a copy of that store, and on an older node.
 
 The revocation waits under revocations/, which a node heeds only beside `gone-back`, and `backup`
-doesn't copy that. A node of 0.3.0 that was down during the revocation never heeds it, and lets the
+doesn't copy that. An older node that was down during the revocation may never heed it, and let the
 key write once the lost objects are back.
 
-Right: the key gets 401 on every node that starts. One of 0.3.0 may refuse to, but only until a
+Right: the key gets 401 on every node that starts. One of 0.4.0 may refuse to, but only until a
 later one has opened the cloud. CONTROL=1 revokes the key before the snapshot. It needs
-CELLSYNC_0_3_0_BIN.
+CELLSYNC_0_4_0_BIN.
 """
 
 import os
@@ -46,7 +46,7 @@ def main(rig, _):
     rig.cli("backup", "--store", live, copy)
     node.kill()
     answers = {"a read on the copy": read(node_on(rig, copy))}
-    new, old = node.args[0], os.environ["CELLSYNC_0_3_0_BIN"]
+    new, old = node.args[0], os.environ["CELLSYNC_0_4_0_BIN"]
 
     def delete(server):
         body = {"delete": ["a"]}
@@ -64,10 +64,10 @@ def main(rig, _):
         answers[name] = call(node)
         node.kill()
 
-    try_on_old_node("a read on 0.3.0", read)
-    try_on_old_node("a delete on 0.3.0", delete)
+    try_on_old_node("a read on 0.4.0", read)
+    try_on_old_node("a delete on 0.4.0", delete)
     rig.cli("restore", "--store", live, "--lost-store", later)
-    for name, node.args[0] in (("this release", new), ("0.3.0", old)):
+    for name, node.args[0] in (("this release", new), ("0.4.0", old)):
         node.start()
         node.upsert("r", ["c"], vectors(1))
         answers[f"a delete in the open cloud, on {name}"] = delete(node)

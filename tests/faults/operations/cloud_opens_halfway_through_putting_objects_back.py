@@ -5,9 +5,9 @@ slot that a tablet has witnessed is back. It logs the revocation under the name 
 is still to come, and removes revocations/. The copy then overwrites that slot, or brings a later
 checkpoint, which lacks it.
 
-Right: "what you have revoked meanwhile stays revoked", and a node starts. After the copy the cloud
-may stay closed, as the revocation's own slots are gone, but only until a restore. CONTROL=1 stops
-the node during the copy.
+Right: the cloud takes no write while objects are still to come, "what you have revoked meanwhile
+stays revoked" throughout, and a node starts. After the copy the cloud may stay closed, as the
+revocation's own slots are gone, but only until a restore. CONTROL=1 stops the node during the copy.
 """
 
 import os
@@ -42,13 +42,22 @@ def case(rig, name, overwrites):
     rig.cli("keys", "revoke", "leaver")
     assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
 
-    if os.environ.get("CONTROL") or not overwrites:
+    def answers():
+        """To the revoked key's read, and to the operator's write."""
+        read = status_of(lambda: node.call("GET", "/v1/keys", key=key))
+        return read, status_of(lambda: node.delete("r", ["none"]))
+
+    is_running = overwrites and not os.environ.get("CONTROL")
+    if not is_running:
         node.kill()
     if overwrites:
         for lost in sorted(path for path in later.rglob("*") if path.is_file()):
             target = live / lost.relative_to(later)
             if not target.exists() or target.read_bytes() != lost.read_bytes():
                 time.sleep(0.05)
+                if is_running and (halfway := answers()) != (401, 503):
+                    print(f"{name}: before {target.name}, the key and a write get {halfway}")
+                    return True
                 target.parent.mkdir(parents=True, exist_ok=True)
                 shutil.copy(lost, rig.dir / "part")
                 (rig.dir / "part").replace(target)
@@ -59,8 +68,11 @@ def case(rig, name, overwrites):
     except RuntimeError as failure:
         print(f"{name}: {failure}")
         return True
-    if overwrites and status_of(lambda: node.delete("r", ["none"])) == 503:
-        assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
+    read, write = answers()
+    if read != 401:
+        print(f"{name}: after the start, the revoked key gets {read}")
+        return True
+    if overwrites and write == 503:
         rig.cli("restore", "--accept-loss")
     read = status_of(lambda: node.call("GET", "/v1/regions/r/records/a", key=key))
     write = status_of(lambda: node.upsert("r", ["b"], vectors(1)))

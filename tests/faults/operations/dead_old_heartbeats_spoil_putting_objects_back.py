@@ -2,36 +2,40 @@
 
 A snapshot from before the upgrade has the heartbeat of a node of 0.3.0. For its first seconds a new
 node takes that for a live one, and so logs a closed cloud's revocation under a lost slot's name.
-With the lost objects back, the control log's chain is broken and no node starts. Needs
-CELLSYNC_0_3_0_BIN. A machine too slow to revoke within those seconds exits 0.
+With the lost objects back, the control log's chain is broken and no node starts.
+A machine too slow to revoke within those seconds exits 0.
 
 Right: a restore opens the cloud, as after any revocation, and the store is sound.
-CONTROL=1 takes the snapshot under this release.
 """
 
-import os
 import shutil
 
 from boots import close
 from bucket import node_on, staged, vectors
-from rig import binary, status_of
+from frozen import old, thaw
+from rig import status_of
 
 
-def main(rig, _):
-    store, snapshot, later = rig.dir / "live", rig.dir / "snapshot", rig.dir / "later"
+def past(rig):
+    store = rig.dir / "live"
     node = node_on(rig, store)
     node.upsert("r", ["a"], vectors(1))
     rig.cli("enroll", "lost", "--region", "r")
-    witness = rig.tablet("witness", node.url)
+    rig.tablet("witness", node.url)
     close(node)
-    node.args[0] = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_3_0_BIN"]
+    node.args[0] = old("0.3.0")
     node.start()
     other = node_on(rig, store)
     node.kill()
     other.kill()
+
+
+def main(rig, _):
+    store, snapshot, later = rig.dir / "live", rig.dir / "snapshot", rig.dir / "later"
+    thawed = thaw(rig, past)
     shutil.copytree(store, snapshot)
-    node.args[0] = binary()
-    node.start()
+    node = node_on(rig, store)
+    witness = thawed.tablet(node, "witness")
     for name in ("t1", "t2"):
         node.call("POST", "/v1/devices", {"devices": [{"name": name, "regions": ["r"]}]})
     witness.sync()
@@ -39,7 +43,7 @@ def main(rig, _):
     store.rename(later)
     snapshot.rename(store)
 
-    other.start()
+    other = node_on(rig, store)
     witness.args[5] = other.url
     witness.restart()
     status_of(lambda: witness.sync(1))

@@ -6,8 +6,9 @@ back. The revocations took the names of lost slots of the control log. Copying o
 them undoes both in silence. Copying only what is missing leaves a broken chain, on which no node
 starts.
 
-Right: what the cloud confirmed as revoked is refused throughout, and after a restore the cloud is
-open. A copy over everything may leave it closed until then, as it replaces slots that a node saw.
+Right: what the cloud confirmed as revoked is refused throughout, the stolen tablet is wiped, and
+the store ends sound. After a restore the cloud is open. A copy over everything may leave it closed
+until then, as it replaces slots that a node saw.
 """
 
 import os
@@ -51,13 +52,28 @@ def case(rig, name, overwrites, pause_s=0):
         shutil.copytree(later, live, dirs_exist_ok=True, copy_function=shutil.copy)
     else:
         rig.cli("restore", "--store", live, "--lost-store", later)
+
+    def is_undone(when):
+        read = status_of(lambda: node.call("GET", "/v1/keys", key=key))
+        write = status_of(
+            lambda: node.call("POST", "/v1/regions/r/changes", {"delete": ["a"]}, key=key)
+        )
+        # The token itself, since a tablet that has been wiped asks no more.
+        token, pack = stolen.env["CELLSYNC_TOKEN"], f"/sync/v1/regions/r/packs/{'0' * 32}"
+        fetch = status_of(lambda: node.call("GET", pack, key=token))
+        print(f"{name}, {when}: the key gets {read} and {write}, and the token {fetch}")
+        return (read, write, fetch) != (401, 401, 401)
+
     try:
         node.start()
+        if not os.environ.get("CONTROL") and is_undone("at the start"):
+            return True
         if overwrites and status_of(lambda: node.upsert("r", ["b"], vectors(1))) == 503:
             print(f"{name}: the cloud stays closed until a restore")
             assert (live / "gone-back").exists(), "it refuses for another reason"
-            assert status_of(lambda: node.call("GET", "/v1/keys", key=key)) == 401
-            assert status_of(lambda: stolen.sync(3)) != 200
+            if status_of(lambda: stolen.sync(3)) == 200:
+                print(f"{name}: the stolen tablet syncs")
+                return True
             node.kill()
             # Nothing tells the replaced slot from a confirmed write.
             rig.cli("restore", "--store", live, "--lost-store", later, "--accept-loss")
@@ -68,14 +84,13 @@ def case(rig, name, overwrites, pause_s=0):
     except (RuntimeError, Refused) as failure:
         print(f"{name}: the cloud doesn't open: {failure}")
         return True
-    written = status_of(
-        lambda: node.call("POST", "/v1/regions/r/changes", {"delete": ["a"]}, key=key)
-    )
+    if is_undone("in the open cloud"):
+        return True
     status_of(lambda: stolen.sync(10))
     found = stolen.ids(vectors(1)[0])
-    print(f"{name}: the revoked key's delete gets {written}; the stolen tablet finds {found}")
-    print("  verify:", *attempt(rig, "verify", "--store", live))
-    return written != 401 or bool(found)
+    code, said = attempt(rig, "verify", "--store", live)
+    print(f"{name}: the stolen tablet finds {found}; verify exits {code}: {said}")
+    return bool(found) or code != 0
 
 
 # The pause lets the node note the revocations' slots in its cache.

@@ -1,8 +1,8 @@
-"""The machine of a cloud of 0.3.0 on a folder is off for ten seconds, so the store's time lags by
-that for good. Such a node doesn't tell its calendar, and a tablet counts the store's time
-twice. A tablet deletes a capture offline and is mislaid. Its replacement syncs and corrects the
+"""The machine of a cloud of 0.4.0 on a folder is off for ten seconds, so the store's time lags by
+that for good. A tablet must not count the store's time twice.
+A tablet deletes a capture offline and is mislaid. Its replacement syncs and corrects the
 capture, which gets the store's time. The first tablet turns up, and its older delete ends the
-correction. Every calendar is right. Needs unshare and CELLSYNC_0_3_0_BIN.
+correction. Every calendar is right. Needs unshare and CELLSYNC_0_4_0_BIN.
 
 Right: with right calendars, one name's writes take effect in the order in which they were made.
 """
@@ -22,7 +22,7 @@ def main(rig, _):
     close(node)
     shutil.rmtree(rig.dir / "store")
     shutil.rmtree(node.args[node.args.index("--cache") + 1])
-    node.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+    node.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     node.start()
     node.upsert("r", ["a"], vectors(1))
     token = rig.cli("enroll", "t", "--region", "r")

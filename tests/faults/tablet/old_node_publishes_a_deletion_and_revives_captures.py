@@ -1,7 +1,7 @@
 """A tablet adds 1,000 captures and deletes five of them. A short sync sends the deletes first. The
-tablet is moved, its region is deleted, and the node is killed. A node of 0.3.0 takes over, and the
+tablet is moved, its region is deleted, and the node is killed. A node of 0.4.0 takes over, and the
 region is made again. The rest of the backlog arrives, and the five deleted captures become records.
-Needs CELLSYNC_0_3_0_BIN.
+Needs CELLSYNC_0_4_0_BIN.
 
 Right: a tablet's confirmed delete holds, whichever release publishes the region.
 """
@@ -29,7 +29,7 @@ def revived(rig, node, region):
     )
     node.call("DELETE", path)
     node.kill()
-    node.args[0] = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_3_0_BIN"]
+    node.args[0] = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_4_0_BIN"]
     node.start()
     node.call("PUT", path, {"captures": "share"})
     node.upsert(region, ["x"], vectors(1))

@@ -1,5 +1,5 @@
 """After `restore --accept-loss`, the back office repeats its deletes of a tablet's captures, one in
-each call and from four threads. The tablet, of 0.2.0, sends them again meanwhile. Each attempt
+each call and from four threads. The tablet, of 0.4.0, sends them again meanwhile. Each attempt
 to log an upload is thrown away if any of its ids was written since its check, so the sync stalls
 for as long as the back office goes on.
 
@@ -24,7 +24,7 @@ def main(rig, _):
     tablet.sync()
     tablet.kill()
     shutil.rmtree(rig.dir / "t")
-    tablet.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
+    tablet.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     tablet.start()
     tablet.sync()
     rig.cli("backup", "--store", live, new)

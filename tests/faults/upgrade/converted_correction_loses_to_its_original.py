@@ -5,63 +5,25 @@ times, and those are now final. The store is lost, and is restored from the back
 the three writes again, and they lose to the two adds that they followed. The correction is gone
 from the tablet and the region, and both old captures are back.
 
-Right: a write beats every write that its writer knew of, so only the correction is left. CONTROL=1
-has the tablet run this release throughout.
+Right: a write beats every write that its writer knew of, so only the correction is left.
 """
 
-import os
-import shutil
-
-from bucket import staged, vectors
-from rig import binary
-
-CONTROL = bool(os.environ.get("CONTROL"))
-OLD = os.environ["CELLSYNC_0_2_0_BIN"]
-
-
-def stop(server):
-    server.process.terminate()
-    server.process.wait()
-
-
-def run(tablet, program, empty=False):
-    """Starts the tablet again with another program, and perhaps on an empty folder."""
-    stop(tablet)
-    if empty:
-        shutil.rmtree(tablet.args[3])
-    tablet.args[0] = program
-    tablet.start()
-
-
-def add(tablet, key, number):
-    tablet.add(vectors(1, seed=number), key=key, payload={"n": number})
-
-
-def captures(tablet):
-    records = tablet.call("POST", "/v1/list", {"own_captures": True})["records"]
-    return {record["id"]: record["payload"]["n"] for record in records}
-
-
-def cloud_with(rig, mode, regions="a"):
-    node = rig.node()
-    node.call("PUT", "/v1/collection", {"dim": 32, "metric": "cosine"})
-    for region in regions:
-        node.call("PUT", f"/v1/regions/{region}", {"captures": mode})
-        node.upsert(region, ["x"], vectors(1))
-    return node
+from boots import close
+from bucket import node_on, staged
+from frozen import old_tablet, thaw
+from numbered import add, captures, cloud_with
 
 
 def restore(rig, node, store):
-    stop(node)
+    close(node)
     rig.cli("restore", "--store", rig.dir / store, "--accept-loss")
     node.args[3] = str(rig.dir / store)
     node.start()
 
 
-def main(rig, _):
+def past(rig):
     node = cloud_with(rig, "share")
-    tablet = rig.tablet("t", node.url, "a")
-    run(tablet, binary() if CONTROL else OLD, empty=True)
+    tablet = old_tablet(rig, node, "0.2.0", region="a")
     rig.cli("backup", "--store", rig.dir / "store", rig.dir / "moved")
     restore(rig, node, "moved")  # as the changelog asks of a store that was moved by `backup`
 
@@ -72,7 +34,13 @@ def main(rig, _):
     tablet.call("POST", "/v1/delete", {"ids": ["t/corrected", "t/deleted"]})
     add(tablet, "corrected", 3)
     tablet.sync()
-    run(tablet, binary())
+    close(tablet)
+
+
+def main(rig, _):
+    thawed = thaw(rig, past)
+    node = node_on(rig, rig.dir / "moved")
+    tablet = thawed.tablet(node)
     tablet.sync()
     assert captures(tablet) == {"t/corrected": 3}
 

@@ -3,32 +3,30 @@ It is upgraded, and its captures are exported. The export takes the higher time 
 capture, but a converted write's time is only its number in its own region's log. So it writes the
 old capture, and leaves out in silence the pending one, of which there is no other copy.
 
-Right: an export has every pending capture. CONTROL=1 uses another key in s.
+Right: an export has every pending capture.
 """
 
 import json
-import os
-import shutil
 
 from bucket import staged, vectors
-from rig import binary
+from frozen import image, old, thaw
 
 
-def main(rig, _):
+def past(rig):
     node, tablet = rig.pair(vectors(20))
-    tablet.kill()
-    shutil.rmtree(rig.dir / "t")
-    tablet.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
-    tablet.start()
+    image(tablet, old("0.2.0"))
     tablet.add(vectors(3, seed=1), payload="other")
     tablet.add(vectors(1, seed=2), key="k", payload="old")
     tablet.sync()
     node.upsert("s", ["a"], vectors(1))
     node.call("PUT", "/v1/devices/t", {"regions": ["s"]})
     tablet.sync()
-    tablet.add(vectors(1, seed=3), key="j" if os.environ.get("CONTROL") else "k", payload="new")
-    tablet.args[0] = binary()
-    tablet.restart()
+    tablet.add(vectors(1, seed=3), key="k", payload="new")
+
+
+def main(rig, _):
+    thawed = thaw(rig, past)
+    tablet = thawed.tablet(rig.node())
     assert tablet.status()["pending"] == 1
     tablet.kill()
 

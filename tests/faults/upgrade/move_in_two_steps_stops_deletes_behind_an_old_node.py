@@ -1,7 +1,7 @@
-"""A cluster has one node of 0.3.0, which the tablet talks to. At the upgraded node, the operator
+"""A cluster has one node of 0.4.0, which the tablet talks to. At the upgraded node, the operator
 gives the tablet a second region, and then takes its first away before it has downloaded the new
-one. That move is now begun only by a poll, with an entry that 0.3.0 ignores. The old node serves
-the old region no more, while the tablet goes on searching it.
+one. If the old node doesn't follow that move, it serves the old region no more, while the tablet
+goes on searching it.
 
 Right: a moved tablet takes its old region's deletes for as long as it searches that region.
 CONTROL=1 upgrades both nodes.
@@ -21,7 +21,7 @@ def main(rig, _):
     rig.tablet("first", node.url).sync()
     other = rig.node()
     if not os.environ.get("CONTROL"):
-        other.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+        other.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
         other.restart()
     link = Link(other.port)
     tablet = rig.tablet("t", link.url)

@@ -1,27 +1,24 @@
 """A node doesn't start on a store that 0.2.0 made: `control/slots/1 doesn't parse`.
 
-Right: nodes are upgraded by replacing them, and the store's records are then served. With
-CONTROL=1, 0.3.0 makes the store.
+Right: nodes are upgraded by replacing them, and the store's records are then served.
 """
 
-import os
-import shutil
-
 from bucket import staged, vectors
+from frozen import old_node, thaw
+
+
+def past(rig):
+    node = old_node(rig, "0.2.0")
+    node.upsert("r", ["a", "b"], vectors(2, 8))
+    node.kill()
+    (rig.dir / "node0").rename(rig.dir / "old-cache")
 
 
 def main(rig, _):
-    node = rig.node()
-    node.kill()
-    for folder in ("store", "node0"):
-        shutil.rmtree(rig.dir / folder)
-    release = "0_3_0" if os.environ.get("CONTROL") else "0_2_0"
-    new, node.args[0] = node.args[0], os.environ[f"CELLSYNC_{release}_BIN"]
-    node.start()
-    node.upsert("r", ["a", "b"], vectors(2, 8))
-    node.args[0] = new
+    thaw(rig, past)
+    (rig.dir / "old-cache").rename(rig.dir / "node0")
     try:
-        node.restart()
+        node = rig.node()
     except RuntimeError as error:
         print(f"the node {error}")
         return 1

@@ -1,7 +1,7 @@
-"""A node of 0.3.0 runs beside an upgraded one, and the collection's dtype is f16.
+"""A node of 0.4.0 runs beside an upgraded one, and the collection's dtype is f16.
 
 Right: pages that alternate between the nodes give each record once. The old node takes and reads
-captures that a tablet sends whole, and the upgraded one then has their very bits.
+captures that a tablet sends whole, and both nodes then have their very bits.
 """
 
 import os
@@ -17,7 +17,7 @@ def main(rig, _):
     node.upsert("r", ids, vectors(40))
     rig.tablet("first", node.url).sync()
     old = rig.node()
-    old.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+    old.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
 
     def run_alone(server):
         node.kill()
@@ -36,7 +36,7 @@ def main(rig, _):
     tablet.add(captures)
     tablet.sync()
     feeds = [b"".join(bits for _, bits in run_alone(it).feed("r")) for it in (old, node)]
-    expected = [np.float32(np.float16(captures)).tobytes(), captures.tobytes()]
+    expected = [captures.tobytes()] * 2
     print(
         f"the pages have {len(set(shown))} of 40 records; the feeds are right: {feeds == expected}"
     )

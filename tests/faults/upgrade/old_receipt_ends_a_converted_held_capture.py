@@ -5,66 +5,36 @@ that loses nothing, it takes the receipt of the old delete for a later write, be
 above the numbers of the converted writes. The confirmed capture leaves its search, though nobody
 has deleted it.
 
-Right: the capture stays. CONTROL=1 has the empty folder run this release.
+Right: the capture stays.
 """
 
-import os
-import shutil
-
-from bucket import staged, vectors
-from rig import binary
-
-CONTROL = bool(os.environ.get("CONTROL"))
-OLD = os.environ["CELLSYNC_0_2_0_BIN"]
+from boots import close
+from bucket import staged
+from frozen import image, old, thaw
+from numbered import add, captures, cloud_with
 
 
-def stop(server):
-    server.process.terminate()
-    server.process.wait()
-
-
-def run(tablet, program, empty=False):
-    """Starts the tablet again with another program, and perhaps on an empty folder."""
-    stop(tablet)
-    if empty:
-        shutil.rmtree(tablet.args[3])
-    tablet.args[0] = program
-    tablet.start()
-
-
-def add(tablet, key, number):
-    tablet.add(vectors(1, seed=number), key=key, payload={"n": number})
-
-
-def captures(tablet):
-    records = tablet.call("POST", "/v1/list", {"own_captures": True})["records"]
-    return {record["id"]: record["payload"]["n"] for record in records}
-
-
-def cloud_with(rig, mode, regions="a"):
-    node = rig.node()
-    node.call("PUT", "/v1/collection", {"dim": 32, "metric": "cosine"})
-    for region in regions:
-        node.call("PUT", f"/v1/regions/{region}", {"captures": mode})
-        node.upsert(region, ["x"], vectors(1))
-    return node
-
-
-def main(rig, _):
+def past(rig):
     node = cloud_with(rig, "hold")
     tablet = rig.tablet("t", node.url, "a")
     add(tablet, "k", 1)
     tablet.call("POST", "/v1/delete", {"ids": ["t/k"]})
     tablet.sync()
-    run(tablet, binary() if CONTROL else OLD, empty=True)
+    image(tablet, old("0.2.0"))
     tablet.sync()
     add(tablet, "k", 2)
     tablet.sync()
-    run(tablet, binary())
+    close(tablet)
+
+
+def main(rig, _):
+    thawed = thaw(rig, past)
+    node = rig.node()
+    tablet = thawed.tablet(node)
     tablet.sync()
     assert captures(tablet) == {"t/k": 2}
 
-    stop(node)
+    close(node)
     rig.cli("backup", "--store", rig.dir / "store", rig.dir / "copy")
     rig.cli("restore", "--store", rig.dir / "copy", "--lost-store", rig.dir / "store")
     node.args[3] = str(rig.dir / "copy")

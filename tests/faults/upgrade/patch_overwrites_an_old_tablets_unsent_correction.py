@@ -1,11 +1,11 @@
-"""After `restore --accept-loss`, a patch replaces the payload of a 0.3.0 tablet's new photo.
+"""After `restore --accept-loss`, a patch replaces the payload of a 0.4.0 tablet's new photo.
 
 The nodes are upgraded and the tablet isn't yet. Offline, it takes a photo anew under the same key.
 The restore loses none of its writes, and the back office then patches the old record. The cloud
 takes the correction for a resend: the new photo gets the old one's patched payload.
 
-Right: the correction keeps its payload, as it did behind nodes of 0.3.0. With CONTROL=1 there is
-no restore. It needs CELLSYNC_0_3_0_BIN.
+Right: the correction keeps its payload. With CONTROL=1 there is
+no restore. It needs CELLSYNC_0_4_0_BIN.
 """
 
 import os
@@ -22,7 +22,7 @@ def main(rig, _):
     tablet = rig.tablet("t", node.url)
     tablet.kill()
     shutil.rmtree(rig.dir / "t")
-    tablet.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
+    tablet.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     tablet.start()
     boots.add(tablet, "k", "old photo"), tablet.sync(60)
     rig.cli("backup", "--store", live, new)

@@ -5,7 +5,8 @@ has written. From then on every add is refused with 507, also after a restart. A
 a tablet with under about 220 MB free.
 
 Right: a rebuild that doesn't fit waits, or gives its room back, so that adds go on. CONTROL=1 stays
-on 0.2.0. Needs root, for a tmpfs.
+on 0.2.0. Needs root, for a tmpfs. The folder is too large to freeze, so it needs CELLSYNC_0_2_0_BIN
+too, and CELLSYNC_0_4_0_BIN for a node that serves that.
 """
 
 import os
@@ -15,6 +16,7 @@ import time
 
 import numpy as np
 from bucket import staged, vectors
+from frozen import start_tablet
 from rig import binary, status_of, unit
 
 CONTROL = bool(os.environ.get("CONTROL"))
@@ -27,6 +29,10 @@ def main(rig, _):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=120m", "tmpfs", disk], check=True)
     try:
         random, node = np.random.default_rng(1), rig.node()
+        node.kill()
+        shutil.rmtree(rig.dir / "store"), shutil.rmtree(rig.dir / "node0")
+        node.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
+        node.start()
         rig.load(
             "r",
             unit(
@@ -34,10 +40,8 @@ def main(rig, _):
                 + 0.7 * vectors(280_000, 64, seed=2)
             ),
         )
-        tablet = rig.tablet("t", node.url)
-        tablet.kill()
-        tablet.args[0], tablet.args[3] = old, str(disk / "t")
-        tablet.start()
+        token = rig.cli("enroll", "t", "--region", "r")
+        tablet = start_tablet(rig, node, old, "t", token, "disk/t")
         tablet.sync()
         tablet.add(vectors(1, 64))
         tablet.settle()

@@ -1,4 +1,4 @@
-"""A cloud has had a `restore --accept-loss`, which lost nothing of a tablet of 0.2.0. That tablet
+"""A cloud has had a `restore --accept-loss`, which lost nothing of a tablet of 0.4.0. That tablet
 works off a backlog over a slow link. The back office rejects one of its captures, and the tablet
 downloads the delete. Its user takes the photo again, under the same key. The node takes that for a
 resend, and logs the delete again behind it. The new capture leaves the tablet and the region.
@@ -24,7 +24,7 @@ def main(rig, _):
     tablet.sync()
     tablet.kill()
     shutil.rmtree(rig.dir / "t")
-    tablet.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
+    tablet.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     tablet.start()
     tablet.add(photos[:1], key="k")
     tablet.sync()

@@ -5,66 +5,33 @@ writes for former first regions, so until the next sync the tablet has forgotten
 new capture, which reaches the feed a second time, other content is taken under a used key, and a
 delete is refused with 400.
 
-Right: the upgraded tablet answers as it did before. CONTROL=1 syncs once after the upgrade.
+Right: the upgraded tablet answers as it did before.
 """
 
-import os
-import shutil
-
-from bucket import staged, vectors
-from rig import binary, status_of
-
-CONTROL = bool(os.environ.get("CONTROL"))
-OLD = os.environ["CELLSYNC_0_2_0_BIN"]
+from boots import close
+from bucket import staged
+from frozen import image, old, old_tablet, thaw
+from numbered import add, captures, cloud_with
+from rig import status_of
 
 
-def stop(server):
-    server.process.terminate()
-    server.process.wait()
-
-
-def run(tablet, program, empty=False):
-    """Starts the tablet again with another program, and perhaps on an empty folder."""
-    stop(tablet)
-    if empty:
-        shutil.rmtree(tablet.args[3])
-    tablet.args[0] = program
-    tablet.start()
-
-
-def add(tablet, key, number):
-    tablet.add(vectors(1, seed=number), key=key, payload={"n": number})
-
-
-def captures(tablet):
-    records = tablet.call("POST", "/v1/list", {"own_captures": True})["records"]
-    return {record["id"]: record["payload"]["n"] for record in records}
-
-
-def cloud_with(rig, mode, regions="a"):
-    node = rig.node()
-    node.call("PUT", "/v1/collection", {"dim": 32, "metric": "cosine"})
-    for region in regions:
-        node.call("PUT", f"/v1/regions/{region}", {"captures": mode})
-        node.upsert(region, ["x"], vectors(1))
-    return node
-
-
-def main(rig, _):
+def past(rig):
     node = cloud_with(rig, "share", "ab")
-    tablet = rig.tablet("t", node.url, "a")
-    run(tablet, OLD, empty=True)
+    tablet = old_tablet(rig, node, "0.2.0", region="a")
     for number, key in enumerate(["retried", "reused", "deleted"]):
         add(tablet, key, number)
     tablet.sync()
-    run(tablet, OLD, empty=True)
+    image(tablet, old("0.2.0"))
     tablet.sync()
     node.call("PUT", "/v1/devices/t", {"regions": ["b", "a"]})
     tablet.sync()
+    close(tablet)
 
-    run(tablet, binary())
-    if CONTROL:
-        tablet.sync()
+
+def main(rig, _):
+    thawed = thaw(rig, past)
+    node = rig.node()
+    tablet = thawed.tablet(node)
     assert tablet.status()["complete"]
     assert len(captures(tablet)) == 3
     status_of(lambda: add(tablet, "retried", 0))

@@ -5,54 +5,53 @@ get 507, and no sync installs anything, so the tablet goes on returning a record
 deleted.
 
 Right: on a full disk, the tablet's own deletes and the cloud's go on, as they did on 0.2.0 and as
-they do on a folder that this release made. CONTROL=1 has this release make the folder. Needs root,
-for a tmpfs.
+they do on a folder that this release made. Needs root, for a tmpfs.
 """
 
 import contextlib
-import os
+import shutil
 import subprocess
 import time
 
+from boots import close
 from bucket import staged, vectors
+from frozen import add_many, old_tablet, thaw
 from rig import status_of
 
-CONTROL = bool(os.environ.get("CONTROL"))
+BASE = vectors(2000, 16)
+
+
+def past(rig):
+    node = rig.node()
+    node.call("PUT", "/v1/collection", {"dim": 16, "metric": "cosine"})
+    node.call("PUT", "/v1/regions/r", {"captures": "hold"})
+    rig.load("r", BASE)
+    tablet = old_tablet(rig, node, "0.2.0")
+    ids = add_many(tablet, 100_000, vectors(4, 16, seed=1))
+    tablet.sync()
+    tablet.settle()
+    time.sleep(2)
+    close(tablet)
+    return ids[:1]
 
 
 def main(rig, _):
-    disk = rig.dir / "disk"
+    thawed, disk = thaw(rig, past), rig.dir / "disk"
     disk.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", disk], check=True)
     try:
-        node, base = rig.node(), vectors(2000, 16)
-        node.call("PUT", "/v1/collection", {"dim": 16, "metric": "cosine"})
-        node.call("PUT", "/v1/regions/r", {"captures": "hold"})
-        rig.load("r", base)
-        token = rig.cli("enroll", "t", "--region", "r")
-        tablet = rig.tablet_on("unused", node.url, token, ["--manual-sync"])
-        tablet.kill()
-        new = tablet.args[0]
-        tablet.args[0] = new if CONTROL else os.environ["CELLSYNC_0_2_0_BIN"]
-        tablet.args[3] = str(disk / "t")
-        tablet.start()
-        ids = tablet.add(vectors(100_000, 16, seed=1))
-        tablet.sync()
-        tablet.settle()
-        time.sleep(2)
-        tablet.process.terminate()
-        tablet.process.wait()
+        node = rig.node()
+        shutil.move(rig.dir / "t", disk / "t")
         with contextlib.suppress(OSError), (disk / "other-app").open("wb", 0) as file:
             for _ in range(40_000):
                 file.write(bytes(4096))
 
-        tablet.args[0] = new
-        tablet.start()
-        assert tablet.ids(base[7], 1) == ["7"]
-        own = status_of(lambda: tablet.call("POST", "/v1/delete", {"ids": ids[:1]}))
+        tablet = thawed.tablet(node, folder="disk/t")
+        assert tablet.ids(BASE[7], 1) == ["7"]
+        own = status_of(lambda: tablet.call("POST", "/v1/delete", {"ids": thawed.facts}))
         node.delete("r", ["7"])
         syncs = [status_of(lambda: tablet.sync(15)) for _ in range(3)]
-        is_returned = "7" in tablet.ids(base[7])
+        is_returned = "7" in tablet.ids(BASE[7])
         print(
             f"own delete: {own}; syncs: {syncs}; the record that the cloud deleted is returned: "
             f"{is_returned}"

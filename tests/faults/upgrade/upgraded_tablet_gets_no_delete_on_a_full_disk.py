@@ -1,42 +1,39 @@
 """A tablet of 0.3.0 has shared 60,000 captures, and the back office has deleted one. It is in
 step and is upgraded, and its disk fills. It now wants all its receipts again before any version,
-and those don't fit the reserve, so a step of one delete never arrives. Needs CELLSYNC_0_3_0_BIN
-and the right to mount a tmpfs.
+and those don't fit the reserve, so a step of one delete never arrives. Needs the right to mount a
+tmpfs.
 
 Right (promise 5): a full tablet takes 85 KB of the cloud's changes, so that deletes reach it.
-With CONTROL=1 the back office has deleted no capture.
 """
 
 import contextlib
-import os
+import shutil
 import subprocess
 
 from boots import close
-from bucket import node_on, staged, vectors
-from rig import Refused, Tablet, binary
+from bucket import staged, vectors
+from frozen import add_many, old_tablet, thaw
+from rig import Refused
 
 RECORD = vectors(1)
 
 
-def play(rig, disk):
-    node = node_on(rig, rig.dir / "store")
+def past(rig):
+    node = rig.node()
     node.call("PUT", "/v1/regions/r", {"captures": "share"})
     node.upsert("r", ["a"], RECORD)
-    token = rig.cli("enroll", "t", "--region", "r")
-    env = os.environ | {"CELLSYNC_TOKEN": token, "CELLSYNC_LOCAL_KEY": node.key}
-    args = ["device", "--dir", disk / "t", "--cloud", node.url, "--manual-sync"]
-    tablet = Tablet(args, env, node.key, rig.dir / "t.log")
-    tablet.args[0] = os.environ["CELLSYNC_0_3_0_BIN"]
-    rig.servers.append(tablet)
-    tablet.start()
-    for day in range(1, 41):
-        ids = tablet.add(vectors(1500, seed=day))
-        tablet.sync()
-    if not os.environ.get("CONTROL"):
-        node.delete("r", ids[:1])
+    tablet = old_tablet(rig, node, "0.3.0")
+    ids = add_many(tablet, 60_000, vectors(4, seed=1))
+    tablet.sync()
+    node.delete("r", [ids[-1500]])
     tablet.sync(), tablet.settle(), close(tablet)
-    tablet.args[0] = binary()
-    tablet.start(), tablet.settle()
+
+
+def play(rig, thawed, disk):
+    shutil.move(rig.dir / "t", disk / "t")
+    node = rig.node()
+    tablet = thawed.tablet(node, folder="disk/t")
+    tablet.settle()
     with contextlib.suppress(OSError), (disk / "photos").open("wb", 0) as file:
         while True:
             file.write(bytes(4096))
@@ -54,11 +51,11 @@ def play(rig, disk):
 
 
 def main(rig, _):
-    disk = rig.dir / "disk"
+    thawed, disk = thaw(rig, past), rig.dir / "disk"
     disk.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
     try:
-        return play(rig, disk)
+        return play(rig, thawed, disk)
     finally:
         for server in rig.servers:
             server.kill()

@@ -5,8 +5,6 @@
 //! CELLSYNC_EARLIER=PATH cargo test -p cellsync-cli --test commands -- --ignored releases
 //! ```
 
-mod folders;
-
 use std::process::Command;
 
 use serde_json::{Value, json};
@@ -171,15 +169,9 @@ impl Story {
     }
 }
 
-/// The format of the control log's last slot.
-fn store_format(site: &Site) -> u8 {
-    let slots = site.path("store/control/slots").read_dir().unwrap();
-    std::fs::read(slots.map(|slot| slot.unwrap().path()).max().unwrap()).unwrap()[4]
-}
-
 #[test]
 #[ignore = "it needs the binary of the release before"]
-fn old_tablets_sync_throughout_a_rolling_upgrade_and_new_ones_once_it_is_done() {
+fn old_and_new_tablets_sync_throughout_a_rolling_upgrade() {
     let site = Site::offline();
     let mut story = Story { rows: vectors(ROWS, 1), captures: Vec::new(), rounds: 0 };
     site.write("rows.npy", npy(&story.rows));
@@ -197,15 +189,8 @@ fn old_tablets_sync_throughout_a_rolling_upgrade_and_new_ones_once_it_is_done() 
     let one = one.upgrade("a");
     one.run("bundle --region r new.bundle");
     tablets.push(one.enroll(Release::Old, "t2", "--seed new.bundle"));
+    tablets.push(one.enroll(Release::New, "t3", "--seed old.bundle"));
     story.play_round([&one, &other], &tablets);
-    let early = one.enroll(Release::New, "t3", "--seed old.bundle --manual-sync");
-    let running = one.start_tablet(&early);
-    story.capture(&running);
-    let (status, refusal) =
-        request(&running.url, "POST /v1/sync", KEY, json!({"timeout_s": 15}).to_string()).unwrap();
-    assert!(status != 200 && refusal.to_string().contains("upgrade"), "{refusal}");
-    assert!(running.terminate().success());
-    assert_eq!(store_format(&site), 3);
 
     // A tablet is upgraded with a capture that its old release hasn't sent.
     tablets[0].options = "--manual-sync".into();
@@ -213,12 +198,10 @@ fn old_tablets_sync_throughout_a_rolling_upgrade_and_new_ones_once_it_is_done() 
     story.capture(&running);
     assert!(running.terminate().success());
     tablets[0].release = Release::New;
-    tablets.extend([early, one.enroll(Release::New, "t4", "")]);
+    tablets.push(one.enroll(Release::New, "t4", ""));
     let other = other.upgrade("b");
     story.play_round([&one, &other], &tablets);
-    assert_eq!(store_format(&site), 4);
     assert_eq!(one.server.get("/v1/verify")["faults"], json!([]));
-    fails(&mut Release::Old.command(&site, &node_line("c")), &["has format 4"]);
 
     one.server.call("DELETE /v1/devices/t1?wipe=true", json!({}));
     let stolen = other.start_tablet(&tablets[1]);

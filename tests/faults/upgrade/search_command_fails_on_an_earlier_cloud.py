@@ -1,8 +1,7 @@
-"""`cellsync search --region R --vector ...` asks a cloud of 0.2.0 for nothing that it lacks. But
-the command sends the new fields as nulls, and that cloud refuses them: "unknown field `like`".
-Python's `Cloud.search` works.
+"""`cellsync search --region R --vector ...` asks an earlier cloud for nothing that it lacks. But
+if the command sends its new fields as nulls, that cloud refuses them as unknown.
 
-Right: the commands work with a cloud of 0.2.0. CONTROL=1 has the node run this release.
+Right: the commands work with a cloud of 0.4.0. CONTROL=1 has the node run this release.
 """
 
 import json
@@ -18,7 +17,7 @@ def main(rig, _):
     args = ["cloud", "--store", rig.dir / "store", "--cache", rig.dir / "cache"]
     node = Node(args, dict(rig.env), rig.env["CELLSYNC_ADMIN_KEY"], rig.dir / "node.log")
     if not CONTROL:
-        node.args[0] = os.environ["CELLSYNC_0_2_0_BIN"]
+        node.args[0] = os.environ["CELLSYNC_0_4_0_BIN"]
     rig.servers.append(node)
     node.start()
     rig.env["CELLSYNC_URL"] = node.url

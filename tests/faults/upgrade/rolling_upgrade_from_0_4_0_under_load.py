@@ -1,6 +1,6 @@
-"""Three nodes of 0.3.0 are replaced one at a time, while three tablets of 0.3.0 capture, delete and
+"""Three nodes of 0.4.0 are replaced one at a time, while three tablets of 0.4.0 capture, delete and
 sync, and the back office upserts and deletes. Then each tablet is upgraded with writes pending.
-Each stage lasts for a number of rounds, and no verdict rests on time. Needs CELLSYNC_0_3_0_BIN.
+Each stage lasts for a number of rounds, and no verdict rests on time. Needs CELLSYNC_0_4_0_BIN.
 
 Right: the feed has every capture once, with its vector. A sync brings every write that was
 confirmed before it. In the end each tablet finds exactly the live records, and the store verifies.
@@ -173,7 +173,7 @@ def upgrade(rig, site, tablets):
 
 
 def main(rig, _):
-    old = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_3_0_BIN"]
+    old = binary() if os.environ.get("CONTROL") else os.environ["CELLSYNC_0_4_0_BIN"]
     nodes = [rig.node() for _ in range(3)]
     start_afresh_on(old, nodes, [rig.dir / "store", *(it.log.with_suffix("") for it in nodes)])
     site, urls = Site(nodes), [node.url for node in nodes]

@@ -121,6 +121,12 @@ def thaw(rig, past):
     return Thawed(rig, note)
 
 
+def age_heartbeats(store):
+    """Spares a script the 130 s that a node waits to be sure that an older one has stopped."""
+    for beat in (store / "nodes").iterdir():
+        os.utime(beat, (beat.stat().st_mtime - 140,) * 2)
+
+
 def ahead(seconds):
     """A calendar for `boots.boot` that is fast by so much."""
     return f"{int(os.environ.get('FAKETIME', 0)) + seconds:+}"

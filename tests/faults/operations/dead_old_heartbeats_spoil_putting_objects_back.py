@@ -12,7 +12,7 @@ import shutil
 
 from boots import close
 from bucket import node_on, staged, vectors
-from frozen import old, thaw
+from frozen import age_heartbeats, old, thaw
 from rig import status_of
 
 
@@ -33,6 +33,7 @@ def past(rig):
 def main(rig, _):
     store, snapshot, later = rig.dir / "live", rig.dir / "snapshot", rig.dir / "later"
     thawed = thaw(rig, past)
+    age_heartbeats(store)
     shutil.copytree(store, snapshot)
     node = node_on(rig, store)
     witness = thawed.tablet(node, "witness")

@@ -4,7 +4,7 @@ Right: nodes are upgraded by replacing them, and the store's records are then se
 """
 
 from bucket import staged, vectors
-from frozen import old_node, thaw
+from frozen import age_heartbeats, old_node, thaw
 
 
 def past(rig):
@@ -16,6 +16,7 @@ def past(rig):
 
 def main(rig, _):
     thaw(rig, past)
+    age_heartbeats(rig.dir / "store")
     (rig.dir / "old-cache").rename(rig.dir / "node0")
     try:
         node = rig.node()

@@ -1,7 +1,8 @@
 """A segment of a 0.2.0 tablet's log goes missing. The tablet deletes, reuses and retries keys that
 were in it, and is upgraded. Later the segment returns.
 
-Right: its captures are sent once, and undo none of the later writes.
+Right: its captures are sent once, and undo none of the later writes. There is no control, as
+this release refuses to reuse such a key.
 """
 
 from boots import close, delete

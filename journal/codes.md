@@ -94,3 +94,42 @@ Under l2, rounding inside the rotation limited recall on offset data:
 | 300,000 | 0.901 | 0.974 |
 
 It costs an l2 query 1.5 µs.
+
+## A trial in a region's first import
+
+Three bugs had one cause: [weak directions](bugs/open-very-weak-directions.md), [marks of missing values](bugs/open-marks-of-missing-values.md) and [hidden hits](bugs/open-hidden-hits-in-a-large-region.md).
+More bits mended each, but bits for everyone cost too much, and a new probe in the recall check would make tablets download their regions again. In a first import no tablet holds anything yet.
+
+| Where the hard queries are tried | Why not, or why |
+| --- | --- |
+| On an even sample | The gaps behind hidden hits shrink as a region grows, by a factor that depends on the data. Not built. |
+| On the finished codes, as the check does | Most large imports would be encoded twice. Not built. |
+| **On each query's 33 best hits in the whole import** | The import already finds exact neighbours while it routes. So up to 12,700 records are encoded on trial, once for each bit, and the region once. |
+
+Those records lack many of their neighbours, so their trial codes might be coarser than their real ones. On text the losses were 0.0247 and 0.0281 on trial, against 0.0236 and 0.0249 in the whole region.
+A kind of query that twelve more bits don't serve gets no say, so no region pays for bits that don't help. The bits are the region's `extra_bits`, which 0.4.0's nodes obey too.
+
+The allowance fell from 0.035 to 0.025, in the trial and in the check, to leave the search 0.02. An upgraded region whose loss lies between the two is encoded again at its next check.
+
+**What it costs ordinary data.** The texts are 29,700 sentences of software manuals by MiniLM, with 300 more for queries and every code scored.
+
+| Data | Extra bits |
+| --- | ---: |
+| 2,000 Gaussian records of 8 or 64 dimensions, and clusters or bursts of 8 to 384 | 0 |
+| 2,000 Gaussian records of 384 | 1 |
+| The texts | 0 |
+| The texts, in a full tablet's leaner codes | 1 |
+
+| The texts in a full tablet's codes | Bits a value | Recall | Behind 100 hidden hits | Random directions behind 100 |
+| --- | ---: | ---: | ---: | ---: |
+| No extra bit | 8.34 | 0.998 | 0.973 | 0.938 |
+| One | 9.34 | 0.998 | 0.985 | 0.967 |
+
+**What was left.** 2M texts and other models were not tried. Queries in random directions are harder behind hidden hits than a region's own records are. By the last column they would cost a full tablet a second bit, and so about
+all of its 1 GB, so they are not among the trial's. A region that grows by small writes, or far beyond its first import, keeps the bits that it had.
+
+## Telling old codes
+
+No snapshot says which release made a code, and 0.4.0 has upgraded stores without noting it. A new mark would miss those, and a node of 0.4.0 would drop it. So the status reads about a thousand neighbouring codes, and compares
+each one's error with what the encoder would tolerate among them. Without the spare bits that is half of the tolerance or more, and with them a quarter or less. Of 128 texts' codes, 125 old ones were over 0.4 of it, and no new one.
+It reads no original, and the answer is cached until a sixteenth of the region has changed.

@@ -144,7 +144,7 @@ On a real node and tablet, the smaller region got 0.973 behind 100 hidden hits, 
 
 **Cost.** An insert of 384 dimensions takes 96 more bytes on the link, and a full tablet's codes 192 MB more of disk and page cache. A first download is that much longer. No search was timed with them.
 
-**What is still open.** Each of these has a test that is expected to fail, and is no exception to the promise.
+**What was still open.** [A trial in the first import](codes.md#a-trial-in-a-regions-first-import) has since mended the first of these. The second is [a tie in float32 too](bugs/open-duplicates-in-many-regions.md), but duplicates that lie a little further apart are not.
 
 | Kind | Recall | With three spare bits | Why more wasn't done |
 | --- | ---: | ---: | --- |

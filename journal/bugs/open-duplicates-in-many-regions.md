@@ -15,4 +15,14 @@
 Three more would add 144 bytes to each insert and 288 MB to a full tablet, and closer variants would still fail. The real fix is to encode with sight of the other regions.
 A reassignment would then make tablets download finer codes for regions that they already hold. [The design note](../near-ties.md#near-duplicates-coding-with-sight-of-other-regions) has its other costs.
 
-**Test.** `lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall` is expected to fail.
+**Can float32 rank them at all?** Not by their cosines, at that distance. Both rows are against an exact search in double precision.
+
+| A variant's distance from its thing | 0.002, as above | 0.003 | 0.005 | 0.01 |
+| --- | ---: | ---: | ---: | ---: |
+| Exact cosines in float32 | 0.938 | 0.973 | 0.987 | 0.996 |
+| Codes | 0.772 | 0.813 | 0.858 | 0.918 |
+
+NumPy's cosines got 0.934 to 0.946 in the first column, so those records count as ties. Squared differences in float32 do rank them all, but no score that a user sees could show it.
+From 0.003 to about 0.02 float32 keeps the promise and the codes don't. That part stays open.
+
+**Tests.** `lone_duplicates_whose_cosines_float32_cannot_rank_are_ties` passes. `lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall`, now at 0.005, is expected to fail.

@@ -22,7 +22,7 @@ class Cloud(lives.Cloud):
         if path == "/v1/collection":
             body |= {
                 "metric": ("l2", "dot", "cosine")[self.seed % 3],
-                "dtype": ("f32", "f16")[self.seed % 2],
+                "dtype": ("f32", "f16")[self.seed % 2 if self.seed % 3 else 0],  # l2 refuses f16
             }
         return super().ask(method, path, body)
 

@@ -20,7 +20,7 @@ pub struct Collection {
     /// The embedding model's name, which a device can check
     #[arg(long, value_name = "NAME")]
     model: Option<String>,
-    /// f32, so that captures arrive bit for bit, or f16, which halves uploads
+    /// f32, so that captures arrive bit for bit, or f16, which halves uploads (not under l2)
     #[arg(long, value_parser = parse_word::<Dtype>)]
     dtype: Option<Dtype>,
     /// What new regions do with captures: share or hold

@@ -15,12 +15,18 @@ mod recall_sample;
 mod record;
 mod score;
 mod space;
+mod trial;
+mod weak_directions;
 
 pub use anchors::{AnchorId, Anchors, CodeError};
 pub use code::{CODE_HEADER_BYTES, fingerprint, fingerprint_in, set_fingerprint};
-pub use encode::{Budget, Encoded, encode_group, encode_group_within, likely_rivals};
+pub use encode::{
+    Budget, Encoded, encode_group, encode_group_within, lack_spare_bits, likely_rivals,
+};
 pub use probes::{OddPoints, Probes, odd_points, probes};
 pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::{Scorer, Screen};
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};
+pub use trial::{TrialQuery, extra_bits_needed, trial_probes};
+pub use weak_directions::least_sample;

@@ -12,7 +12,7 @@ use crate::kmeans::{self, Centroids, mean};
 use crate::space::{Metric, ROUNDING, Space};
 
 /// The most probes of one kind.
-const PROBES: usize = 128;
+pub(crate) const PROBES: usize = 128;
 
 /// How many records' directions are taken out of the others.
 const SPANNING: usize = 32;
@@ -61,6 +61,15 @@ pub struct Probes {
     pub points: Vec<f32>,
     /// How many times their loss counts, beside that of a region's own records.
     pub weight: f32,
+    /// How many of each one's best hits a filter hides.
+    pub hidden: usize,
+}
+
+impl Probes {
+    /// Queries without a filter.
+    pub fn new(points: Vec<f32>, weight: f32) -> Probes {
+        Probes { points, weight, hidden: 0 }
+    }
 }
 
 /// For probes that only odd data gets. Searches for such queries lose more besides.
@@ -79,10 +88,7 @@ pub fn probes(space: &Space, sample: &[f32]) -> Vec<Probes> {
         (crowded_dimensions(space, &points), 1.0),
         (rests(space, &spread(&points, PROBES)), HEAVY),
     ];
-    kinds
-        .into_iter()
-        .filter_map(|(points, weight)| Some(Probes { points: points?, weight }))
-        .collect()
+    kinds.into_iter().filter_map(|(points, weight)| Some(Probes::new(points?, weight))).collect()
 }
 
 /// The points of a batch that need probes whatever else their region holds.
@@ -101,7 +107,7 @@ pub fn odd_points(space: &Space, batch: &[f32]) -> Option<OddPoints> {
     let probes = shells.first()?.probes(space, 1, SHRINK);
     let is_member = |&at: &usize| shells.iter().any(|it| it.contains(space, points[at]));
     let positions = (0..points.len()).filter(is_member).collect();
-    Some(OddPoints { positions, probes: Probes { points: probes, weight: HEAVY } })
+    Some(OddPoints { positions, probes: Probes::new(probes, HEAVY) })
 }
 
 /// Up to `count` of `items`, evenly spaced.

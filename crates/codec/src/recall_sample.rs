@@ -52,6 +52,11 @@ impl RecallSample {
         RecallSample { neighbours: neighbours.collect() }
     }
 
+    /// Joins samples by different queries.
+    pub(crate) fn of_all(samples: Vec<RecallSample>) -> RecallSample {
+        RecallSample { neighbours: samples.into_iter().flat_map(|it| it.neighbours).collect() }
+    }
+
     /// Adds a sample of other records by the same queries.
     #[must_use]
     pub fn merge(mut self, other: RecallSample) -> RecallSample {

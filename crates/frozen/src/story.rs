@@ -48,7 +48,7 @@ pub const CALIBRATED: Range<u64> = 0..6000;
 
 /// The other kinds of collection, as metric, dtype and dim. Each has a bundle of [`SMALL`].
 pub const OTHER_COLLECTIONS: [(&str, &str, usize); 3] =
-    [("cosine", "f32", 384), ("l2", "f16", 100), ("dot", "f32", 3)];
+    [("cosine", "f16", 384), ("l2", "f32", 100), ("dot", "f32", 3)];
 /// The records of those.
 pub const SMALL: Range<u64> = 0..16;
 

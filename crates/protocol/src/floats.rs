@@ -3,12 +3,13 @@
 //! An embedding's exponents take few values, while its mantissas are noise. Splitting the floats
 //! into byte planes lets an entropy coder see that, and saves about a sixth.
 //!
-//! Half precision would blur some vectors, such as those with a large offset. Their *remainders*, which
-//! are what single precision has more, follow the first plane in a skippable frame of zstd's. Releases
-//! before 0.4.0 pass over that, and so read the rounded values.
+//! Half precision would blur some vectors, such as those with a large offset, and under l2 any. Their
+//! *remainders*, which are what single precision has more, follow the first plane in a skippable frame
+//! of zstd's. Releases before 0.4.0 pass over that, and so read the rounded values.
 
 use std::cell::RefCell;
 
+use cellsync_codec::Metric;
 use half::f16;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -64,14 +65,16 @@ impl PackedVectors {
     /// [`PackedVectors::pack_tightly`], with the remainders of the vectors that need them.
     pub fn pack_captures(
         values: &[f32],
-        Collection { dim, dtype, .. }: &Collection,
+        Collection { dim, dtype, metric, .. }: &Collection,
     ) -> PackedVectors {
         let mut packed = PackedVectors::pack_tightly(values, *dtype);
-        if *dtype == Dtype::F32 || !values.chunks(*dim).any(is_blurred) {
+        // Under l2, any vector may have neighbours that differ by less than half precision's steps.
+        let goes_whole = |vector: &[f32]| *metric == Metric::L2 || is_blurred(vector);
+        if *dtype == Dtype::F32 || !values.chunks(*dim).any(goes_whole) {
             return packed;
         }
         let remainders = values.chunks(*dim).flat_map(|vector| {
-            let is_needed = is_blurred(vector);
+            let is_needed = goes_whole(vector);
             vector.iter().map(move |&value| {
                 let remainder = value.to_bits().wrapping_sub(rounded(value).to_bits());
                 REMAINDER_BIAS.wrapping_add(if is_needed { remainder } else { 0 })

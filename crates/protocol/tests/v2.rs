@@ -127,6 +127,15 @@ fn a_vector_hashes_as_it_is_uploaded() {
 }
 
 #[test]
+fn under_l2_every_vector_arrives_whole() {
+    let metric = cellsync_codec::Metric::L2;
+    let collection = Collection { id: 1, dim: 4, metric, model: None, dtype: Dtype::F16 };
+    let values = [0.1, -0.7, 0.3, 0.9, 300.01, -299.93, 300.2, -300.07];
+    let packed = PackedVectors::pack_captures(&values, &collection);
+    assert_eq!(packed.unpack(8, Dtype::F16).unwrap(), values);
+}
+
+#[test]
 fn only_a_vector_that_half_precision_would_blur_arrives_whole_and_bad_remainders_do_no_harm() {
     let (metric, model) = Default::default();
     let collection = Collection { id: 1, dim: 4, metric, model, dtype: Dtype::F16 };

@@ -1,5 +1,7 @@
 //! The parts of a snapshot that are read whole: its cell table, anchors and centroids.
 
+mod old_codes;
+
 use std::sync::Arc;
 
 use bytes::Bytes;

@@ -88,7 +88,9 @@ fn settings_change_only_where_they_are_given() {
     let site = Site::with_cloud();
     let shown = |line| serde_json::from_str::<Value>(&site.run(line)).unwrap();
     site.run("collection --metric l2 --model mini");
-    let collection = json!({"dim": 8, "metric": "l2", "model": "mini", "dtype": "f16"});
+    site.refuses("collection --dtype f16", &["f16", "l2", "use f32"]);
+    site.run("collection --metric dot");
+    let collection = json!({"dim": 8, "metric": "dot", "model": "mini", "dtype": "f16"});
     assert_eq!(shown("collection --dim 8 --dtype f16"), collection);
     assert_eq!(site.cloud().get("/v1/collection"), collection);
 
@@ -101,7 +103,7 @@ fn settings_change_only_where_they_are_given() {
     let enrolled = site.command("enroll tablet --region north --region suoth").output().unwrap();
     let notes = String::from_utf8(enrolled.stderr).unwrap();
     assert!(enrolled.status.success() && notes.contains("suoth") && !notes.contains("north"));
-    site.refuses("collection --metric dot", &["in use"]);
+    site.refuses("collection --metric l2", &["in use"]);
     assert_eq!(shown("collection"), collection);
 }
 

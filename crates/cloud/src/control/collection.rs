@@ -55,6 +55,11 @@ impl Control {
         let embedding = Embedding { dim: dim.or(self.embedding.dim), metric, model, dtype };
         let embedding = match self.collection_id {
             _ if embedding == self.embedding => None,
+            None if (metric, dtype) == (Metric::L2, Dtype::F16) => {
+                return Err(Error::invalid(
+                    "dtype f16 can't go with metric l2, as it may make near vectors equal; use f32",
+                ));
+            }
             None => Some(Edit::Embedding(embedding)),
             Some(_) => return Err(self.in_use()),
         };

@@ -13,6 +13,7 @@ mod length;
 mod placement;
 mod rivals;
 mod shells;
+mod spare_bits;
 mod viterbi;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ pub use budget::Budget;
 use copies::Copies;
 use density::Neighbourhood;
 pub use rivals::likely_rivals;
+pub use spare_bits::lack_spare_bits;
 
 /// The most pairs that are compared without cutting a group into parts.
 const MAX_PAIRS: usize = 1 << 22;

@@ -11,6 +11,8 @@ mod near_ties;
 mod region;
 mod screen;
 mod space;
+mod spare_bits;
+mod trial;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -1,6 +1,9 @@
 //! One group of codes beside its originals, kept as the cloud keeps a cell.
 
-use cellsync_codec::{Anchors, Budget, Encoded, Metric, Scorer, Space, encode_group_within};
+use cellsync_codec::{
+    Anchors, Budget, Encoded, Metric, Probes, Scorer, Space, TrialQuery, encode_group_within,
+    extra_bits_needed, trial_probes,
+};
 
 pub struct Region {
     pub space: Space,
@@ -41,6 +44,26 @@ impl Region {
             budget: Budget::of_region(vectors[0].len(), 1, 0),
             ..Region::new(vectors[0].len(), metric)
         };
+        region.add(vectors);
+        region
+    }
+
+    /// The same, with the bits that a first import's trial calls for.
+    pub fn imported(metric: Metric, vectors: &[Vec<f32>]) -> Region {
+        let mut region = Region::new(vectors[0].len(), metric);
+        let points = Vec::from_iter(vectors.iter().map(|vector| region.project(vector)));
+        let (space, budget) = (&region.space, Budget::of_region(vectors[0].len(), 1, 0));
+        let with_hits = |kind: &Probes| {
+            Vec::from_iter(kind.points.chunks(space.width()).map(|query| {
+                let distances = Vec::from_iter(points.iter().map(|it| space.distance(query, it)));
+                let mut rows = Vec::from_iter(0..points.len());
+                rows.sort_by(|&a, &b| distances[a].total_cmp(&distances[b]));
+                TrialQuery { point: query.to_vec(), hits: rows[kind.hidden..][..33].to_vec() }
+            }))
+        };
+        let kinds = Vec::from_iter(trial_probes(space, &points.concat()).iter().map(with_hits));
+        let extra_bits = extra_bits_needed(space, &points.concat(), &kinds, budget, 0.025);
+        region.budget = Budget { extra_bits, ..budget };
         region.add(vectors);
         region
     }

@@ -1,10 +1,10 @@
 //! The exact nearest neighbours of a few of a region's own records, for its recall check.
 
 use std::collections::BTreeSet;
-use std::iter::once;
+use std::iter::{once, repeat_n};
 use std::sync::Arc;
 
-use cellsync_codec::{Probes, Space, probes};
+use cellsync_codec::{Probes, Space, least_sample, probes, trial_probes};
 use cellsync_store::{Error, Result};
 use rayon::prelude::*;
 
@@ -22,12 +22,25 @@ const NEIGHBOURS: usize = 33;
 /// For each query, the distances and serial numbers of its nearest originals so far.
 pub type Nearest = Vec<Vec<(f32, u128)>>;
 
+/// What a ground truth is for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    Check,
+    /// A [trial](super::trial), and then the check.
+    Trial,
+}
+
 pub struct GroundTruth {
     /// Some of the region's own points, and then any [`probes`].
     pub queries: Arc<[Probes]>,
+    /// Further queries, until they are [taken](GroundTruth::take_trial).
+    trial: Vec<Probes>,
     /// The serial numbers of originals that stand for the rest. Where many tie, those may be rivals too.
     sampled: Vec<u128>,
     nearest: Nearest,
+    /// How many nearest originals each query needs.
+    depths: Vec<usize>,
+    width: usize,
 }
 
 impl GroundTruth {
@@ -37,11 +50,19 @@ impl GroundTruth {
         blobs: &Blobs,
         originals: &Tree,
         end: u64,
+        purpose: Purpose,
     ) -> Result<GroundTruth> {
         let blocks = originals.block_ranges(blobs).await?;
-        let sample = spread(&originals.read(blobs, spread(&blocks, QUERIES)).await?, SAMPLED);
-        let space = shared.space.clone();
-        let mut truth = shared.offload(move || GroundTruth::of_sample(&space, &sample)).await?;
+        let (space, mut read) = (shared.space.clone(), QUERIES);
+        if purpose == Purpose::Trial {
+            // Long vectors need more blocks to show their weak directions. Half as many again is ample.
+            let entries: u64 = originals.runs().iter().map(|run| run.entries).sum();
+            let needed = 3 * least_sample(&space) * blocks.len() / (2 * entries as usize).max(1);
+            read = read.max(needed.min(shared.tuning.batch_bytes / shared.tuning.block_bytes));
+        }
+        let read = originals.read(blobs, spread(&blocks, read)).await?;
+        let mut truth =
+            shared.offload(move || GroundTruth::of_sample(&space, &read, purpose)).await?;
 
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());
         let mut next = scan.next(blobs).await?;
@@ -62,43 +83,70 @@ impl GroundTruth {
         Ok(truth)
     }
 
-    fn of_sample(space: &Space, sample: &[Entry]) -> Result<GroundTruth> {
+    fn of_sample(space: &Space, read: &[Entry], purpose: Purpose) -> Result<GroundTruth> {
+        let mut trial = Vec::new();
+        if purpose == Purpose::Trial {
+            let sample = spread(read, SAMPLED.max(2 * least_sample(space)));
+            trial = trial_probes(space, &points_of(space, &sample)?);
+        }
+        let sample = &spread(read, SAMPLED);
         let probes = probes(space, &points_of(space, sample)?);
         let sampled = sample.iter().map(|entry| entry.0).filter(|_| !probes.is_empty()).collect();
-        let own = Probes { points: points_of(space, &spread(sample, QUERIES))?, weight: 1.0 };
-        let queries = once(own).chain(probes).collect();
-        Ok(GroundTruth { queries, sampled, nearest: Nearest::new() })
+        let own = Probes::new(points_of(space, &spread(sample, QUERIES))?, 1.0);
+        let queries: Arc<[Probes]> = once(own).chain(probes).collect();
+        let depths = queries
+            .iter()
+            .chain(&trial)
+            .flat_map(|kind| repeat_n(kind.hidden + NEIGHBOURS, kind.points.len() / space.width()));
+        let depths = Vec::from_iter(depths);
+        let (nearest, width) = (vec![Vec::new(); depths.len()], space.width());
+        Ok(GroundTruth { queries, trial, sampled, nearest, depths, width })
     }
 
     /// Those of some `originals`, which have these `points`, that are worth an [`GroundTruth::add`].
     pub fn search(&self, space: &Space, points: &[f32], originals: &[Entry]) -> Nearest {
-        let queries = Vec::from_iter(self.queries.iter().map(|kind| &kind.points[..])).concat();
-        let limit = |number| {
-            let furthest =
-                self.nearest.get(number).and_then(|found: &Vec<_>| found.get(NEIGHBOURS - 1));
-            furthest.map_or(f32::INFINITY, |&(distance, _)| distance)
+        let kinds = self.queries.iter().chain(&self.trial);
+        let (queries, width) =
+            (Vec::from_iter(kinds.map(|it| &it.points[..])).concat(), self.width);
+        let limit = |(found, depth): (&Vec<_>, &usize)| {
+            found.get(depth - 1).map_or(f32::INFINITY, |&(distance, _)| distance)
         };
-        let width = space.width();
-        let limits = Vec::from_iter((0..queries.len() / width).map(limit));
-        let nearest = |((query, &limit), candidates): ((&[f32], &f32), Vec<u32>)| {
+        let limits = Vec::from_iter(self.nearest.iter().zip(&self.depths).map(limit));
+        let nearest = |(number, candidates): (usize, Vec<u32>)| {
+            let query = &queries[number * width..][..width];
             let score = |at: usize| {
                 (space.distance(query, &points[at * width..][..width]), originals[at].0)
             };
             let scored = candidates.into_iter().map(|at| score(at as usize));
-            let mut found = Vec::from_iter(scored.filter(|one| one.0 <= limit));
-            keep_nearest(&mut found);
+            let mut found = Vec::from_iter(scored.filter(|one| one.0 <= limits[number]));
+            keep_nearest(&mut found, self.depths[number]);
             found
         };
         let candidates = candidates::within(space, &queries, &limits, points);
-        queries.chunks(width).zip(&limits).zip(candidates).map(nearest).collect()
+        candidates.into_iter().enumerate().map(nearest).collect()
     }
 
     pub fn add(&mut self, more: Nearest) {
-        self.nearest.resize(more.len(), Vec::new());
-        for (found, more) in self.nearest.iter_mut().zip(more) {
+        for ((found, more), &depth) in self.nearest.iter_mut().zip(more).zip(&self.depths) {
             found.extend(more);
-            keep_nearest(found);
+            keep_nearest(found, depth);
         }
+    }
+
+    /// Each kind of query of its trial, with the serial numbers of each query's best hits that aren't hidden.
+    pub fn take_trial(&mut self) -> Vec<(Probes, Vec<Vec<u128>>)> {
+        let count = |kind: &Probes| kind.points.len() / self.width;
+        let checked = self.queries.iter().map(count).sum();
+        self.depths.truncate(checked);
+        let mut nearest = self.nearest.split_off(checked).into_iter();
+        let with_hits = |kind: Probes| {
+            let hits = Vec::from_iter(nearest.by_ref().take(count(&kind)).map(|mut found| {
+                found.sort_by(|a, b| a.0.total_cmp(&b.0));
+                found.into_iter().skip(kind.hidden).map(|(_, serial)| serial).collect()
+            }));
+            (kind, hits)
+        };
+        std::mem::take(&mut self.trial).into_iter().map(with_hits).collect()
     }
 
     /// The serial numbers of all the originals whose codes are to be tried, rising.
@@ -114,11 +162,11 @@ pub fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {
     (0..count).map(|number| items[number * items.len() / count].clone()).collect()
 }
 
-/// Keeps the nearest, with the furthest of them last if there are enough.
-fn keep_nearest(found: &mut Vec<(f32, u128)>) {
-    if found.len() >= NEIGHBOURS {
-        found.select_nth_unstable_by(NEIGHBOURS - 1, |a, b| a.0.total_cmp(&b.0));
-        found.truncate(NEIGHBOURS);
+/// Keeps the `depth` nearest, with the furthest of them last if there are enough.
+fn keep_nearest(found: &mut Vec<(f32, u128)>, depth: usize) {
+    if found.len() >= depth {
+        found.select_nth_unstable_by(depth - 1, |a, b| a.0.total_cmp(&b.0));
+        found.truncate(depth);
         found.shrink_to_fit();
     }
 }

@@ -19,6 +19,7 @@ mod recall_check;
 mod repartition;
 mod rollback;
 mod route;
+mod trial;
 mod unshare;
 
 use std::collections::BTreeMap;

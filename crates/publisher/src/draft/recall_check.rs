@@ -11,13 +11,14 @@ use cellsync_store::Result;
 
 use super::Draft;
 use super::batch_check::RegionCheck;
-use super::ground_truth::GroundTruth;
+use super::ground_truth::{GroundTruth, Purpose};
 use crate::metadata::points_of;
 use crate::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::storage::{Entry, decode};
 
 /// A region is measured again once this fraction of it is new.
 const RENEWAL: u64 = 16;
+/// Only a [trial](super::trial), which has seen that more help, goes beyond these.
 pub(super) const MOST_EXTRA_BITS: u8 = 5;
 /// Codes that lose more than this are so coarse that one more bit hardly shows.
 const SATURATED_LOSS: f32 = 0.25;
@@ -48,7 +49,7 @@ impl Draft<'_> {
         let most_loss = self.shared.tuning.most_code_loss;
         let truth = match self.truth.take() {
             Some(truth) => truth,
-            None => self.ground_truth_before(self.snapshot.next_serial).await?,
+            None => self.ground_truth_before(self.snapshot.next_serial, Purpose::Check).await?,
         };
         // Probes may share their hits, so one bit can fail to show by chance.
         let mut may_be_chance = false;
@@ -66,7 +67,7 @@ impl Draft<'_> {
             }
             if loss <= most_loss
                 || (is_stubborn && !may_be_chance)
-                || codes.extra_bits == MOST_EXTRA_BITS
+                || codes.extra_bits >= MOST_EXTRA_BITS
             {
                 return Ok(());
             }
@@ -78,9 +79,14 @@ impl Draft<'_> {
     }
 
     /// A ground truth of the whole region, which has seen the originals below `serial` so far.
-    pub(super) async fn ground_truth_before(&mut self, serial: u64) -> Result<GroundTruth> {
+    pub(super) async fn ground_truth_before(
+        &mut self,
+        serial: u64,
+        purpose: Purpose,
+    ) -> Result<GroundTruth> {
         self.flush().await?;
-        GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial).await
+        GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial, purpose)
+            .await
     }
 
     async fn measure(&mut self, truth: &GroundTruth) -> Result<f32> {

@@ -65,7 +65,7 @@ impl Default for PublishTuning {
             most_cells: 2048,
             fewest_to_train: 100,
             group_records: 500,
-            most_code_loss: 0.035,
+            most_code_loss: 0.025,
             stuck_after: Duration::from_secs(60),
             rollback_window: 7 * DAY,
             version_retention: 8 * DAY,

@@ -28,6 +28,9 @@ pub(super) struct Progress {
     /// The captures that have arrived since it was deleted, and that no tablet searches and the
     /// back office has not acknowledged.
     pub stranded_captures: u64,
+    /// Whether many of its codes are from before 0.4.0. A node of 0.4.0 doesn't say.
+    #[serde(default)]
+    pub has_old_codes: bool,
 }
 
 /// All that a device's status follows from.

@@ -67,6 +67,7 @@ impl Cloud {
             .chain(lagging)
             .chain(self.time_warnings().await?)
             .chain(progress.iter().filter_map(stranded_captures_warning))
+            .chain(old_codes_warning(&progress))
             .collect();
         Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
     }
@@ -124,6 +125,20 @@ fn stranded_captures_warning((region, progress): (&String, &Progress)) -> Option
             "The region {region} was deleted, and has no tablet, but {} of its captures have \
              arrived since. Read its feed and acknowledge them, and then delete it again.",
             progress.stranded_captures
+        )
+    })
+}
+
+/// The warning for regions whose codes lack the spare bits.
+fn old_codes_warning(progress: &BTreeMap<String, Progress>) -> Option<String> {
+    let old = progress.iter().filter(|(_, progress)| progress.has_old_codes);
+    let names = Vec::from_iter(old.map(|(name, _)| name.as_str()));
+    (!names.is_empty()).then(|| {
+        format!(
+            "These regions have codes as coarse as those from before 0.4.0, so recall is low for \
+             hard queries, such as behind a filter that hides the best hits: {}. Export a region, \
+             delete its records, and import them again. Its tablets then download it anew.",
+            names.join(", ")
         )
     })
 }

@@ -106,12 +106,15 @@ impl Cloud {
         if state.is_deleted() {
             return Ok(None);
         }
+        let mut has_old_codes = false;
         let (manifest, code_loss, download_bytes_per_s, backlogs) = match control.collection() {
             Some(_) => {
                 let publication = &self.served(control, &name)?.publication;
                 let published = publication.published(state.version).await?;
                 // Damage is for `verify` to report, and mustn't hide the rest.
                 let backlogs = publication.backlogs(&held).await.unwrap_or_default();
+                has_old_codes =
+                    publication.has_old_codes(published.manifest.version).await.unwrap_or_default();
                 let rate = published.download_bytes_per_s as u64;
                 (published.manifest, published.code_loss, rate, backlogs)
             }
@@ -131,7 +134,8 @@ impl Cloud {
         };
         let backlogs = held.into_iter().zip(backlogs).collect();
         let stranded_captures = if devices == 0 { state.captures_since_deletion() } else { 0 };
-        let progress = Progress { version: state.version, backlogs, stranded_captures };
+        let progress =
+            Progress { version: state.version, backlogs, stranded_captures, has_old_codes };
         Ok(Some(RegionAnswer { status, progress }))
     }
 }

@@ -130,23 +130,11 @@ async fn a_capture_that_is_shared_in_half_precision_and_a_copy_of_its_original_a
 /// Half precision has steps of 0.25 at 300.
 #[tokio::test(start_paused = true)]
 async fn shared_captures_with_a_large_offset_are_found_by_their_own_vectors_in_half_precision() {
-    share_and_seek_captures_around([300.0; DIM]).await;
-}
-
-/// A known bug: see journal/bugs/open-half-precision-with-uneven-offsets.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "captures are lost")]
-async fn shared_captures_with_an_offset_for_each_dimension_are_found_in_half_precision() {
-    share_and_seek_captures_around(std::array::from_fn(|at| [300.0, -300.0][at % 2])).await;
-}
-
-async fn share_and_seek_captures_around(centre: [f32; DIM]) {
-    let settings = json!({"dim": DIM, "dtype": "f16", "metric": "l2"});
+    let settings = json!({"dim": DIM, "dtype": "f16"});
     let site = Site::with_collection("share", settings).await;
     let tablet = site.tablet().await;
     let own = Vec::from_iter((0..200).map(|n| {
-        let vector =
-            vector(n, DIM).iter().zip(centre).map(|(value, at)| at + 0.05 * value).collect();
+        let vector = vector(n, DIM).iter().map(|value| 300.0 + 0.05 * value).collect();
         capture(&tablet, Given { vector, ..given(n, json!(n)) })
     }));
     let is_lost = |it: &&Given| {

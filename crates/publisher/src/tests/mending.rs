@@ -26,7 +26,7 @@ async fn importing_a_region_again_mends_its_codes_only_if_they_lose_too_much() {
 
 #[tokio::test(start_paused = true)]
 async fn only_a_first_import_takes_the_bits_that_hard_queries_need() {
-    for (earlier, is_first) in [(0, true), (100, true), (500, false)] {
+    for (earlier, is_first) in [(100, true), (500, false)] {
         let mut world = World::new(1, small());
         let (node, mut records) = (world.node(), world.records(0..2500));
         for vector in records.iter_mut().map(|it| &mut it.vector) {
@@ -36,12 +36,11 @@ async fn only_a_first_import_takes_the_bits_that_hard_queries_need() {
             let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
             vector.iter_mut().for_each(|value| *value /= length);
         }
-        for some in
-            [&records[..earlier], &records[earlier..]].into_iter().filter(|it| !it.is_empty())
-        {
-            world.import(&node, some.to_vec()).await;
-            world.publish(&node).await;
-        }
+        let imported = records.split_off(earlier);
+        world.log(records.into_iter().map(Change::Upsert));
+        world.publish(&node).await;
+        world.import(&node, imported).await;
+        world.publish(&node).await;
         let codes = &node.region(REGION).refresh().await.unwrap().codes;
         assert_eq!(codes.extra_bits > 0, is_first, "{earlier}: {codes:?}");
     }

@@ -5,5 +5,6 @@
 **Cause.** Only the control log reaches such a node, and a closed cloud [keeps its revocations beside that](closed-cloud-forked-its-logs.md) unless an old node is running. A long-paused one has no heartbeat left.
 [The bar](old-node-let-a-closed-clouds-key-in.md) stops only an old node that starts.
 
-**Test.** `a_closed_clouds_revocation_holds_at_an_old_node_that_was_paused_for_long` is expected to fail.
-It stands in for the old node with one that sees the store without the objects that 0.3.0 doesn't read.
+**Fix.** Nodes of 0.3.0 [no longer run beside this release](../refusing-old-nodes.md). The upgrade's steps say to stop a paused one for good, and the status names one that goes on all the same.
+
+**Test.** The test that was expected to fail stood in for the old node, and went with it. `the_status_names_an_old_node_that_was_paused_throughout_the_upgrade` checks the warning.

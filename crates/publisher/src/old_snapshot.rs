@@ -2,13 +2,13 @@
 
 use cellsync_protocol::Manifest;
 use cellsync_store::stored::Layout;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::snapshot::{CodeQuality, Rollback, Snapshot, Trees};
 use super::storage::{Extent, Tree};
 
 /// Fields are named as in [`Snapshot`].
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct OldSnapshot {
     number: u64,
     slot: u64,
@@ -35,7 +35,7 @@ pub struct OldSnapshot {
     rewritten_unix_ms: u64,
     unerased: Option<u64>,
     /// Only tablets of 0.1.0 needed it.
-    revived_at: u64,
+    _revived_at: u64,
     known_codes: u64,
     rollbacks: Vec<Rollback>,
 }
@@ -74,39 +74,5 @@ impl Layout for Snapshot {
             known_codes: old.known_codes,
             rollbacks: old.rollbacks,
         }
-    }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let CodeQuality { loss, measured_at, extra_bits, corrected_loss, .. } = self.codes;
-        let Trees { timestamps, receipts, pending_payloads, .. } = &self.trees;
-        let newer_trees = [timestamps, receipts, pending_payloads];
-        newer_trees.iter().all(|tree| tree.runs().is_empty()).then(|| OldSnapshot {
-            trees: std::array::from_fn(|place| self.trees.each()[place].clone()),
-            loss,
-            measured_at,
-            extra_bits,
-            corrected_loss,
-            revived_at: 0,
-            number: self.number,
-            slot: self.slot,
-            manifest: self.manifest.clone(),
-            centroids: self.centroids,
-            next_anchor: self.next_anchor,
-            next_serial: self.next_serial,
-            record_bytes: self.record_bytes,
-            largest_cell: self.largest_cell,
-            pack_offset: self.pack_offset,
-            is_milestone: self.is_milestone,
-            recent_pack_bytes: self.recent_pack_bytes,
-            bridged_from: self.bridged_from,
-            versions_from: self.versions_from,
-            restored_at: self.restored_at,
-            epoch_ends: self.epoch_ends.clone(),
-            parts_from: self.parts_from,
-            rewritten_unix_ms: self.rewritten_unix_ms,
-            unerased: self.unerased,
-            known_codes: self.known_codes,
-            rollbacks: self.rollbacks.clone(),
-        })
     }
 }

@@ -140,20 +140,19 @@ impl Replay {
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let (cursor, slots) = self.resume(head, after).await?;
         let limit = self.page_len(limit) as u64;
-        let mut end = head.state.captures.min(cursor.passed + limit);
+        let end = head.state.captures.min(cursor.passed + limit);
         if end == cursor.passed {
             return Ok((Vec::new(), cursor));
         }
         let read = |end| self.read_on(head, cursor, slots.clone(), end);
-        let (mut page, before) = tokio::try_join!(biased; read(end), self.region.handed_out())?;
+        let page = read(end).await?;
         let mut seen = BTreeSet::new();
         if distinct_ids
             && let Some(repeat) = page.0.iter().position(|it| !seen.insert(&it.record.id))
         {
-            end = cursor.passed + repeat as u64;
-            page = read(end).await?;
+            return read(cursor.passed + repeat as u64).await;
         }
-        self.region.note_page(before, end).await.map(|()| page)
+        Ok(page)
     }
 
     /// The captures from `cursor`, whose first `slots` have been read, up to the `end`th.

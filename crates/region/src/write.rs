@@ -37,8 +37,6 @@ pub enum Write {
         precondition: Precondition,
         /// The highest time of each device, as read before the commit.
         times: KnownTimes,
-        /// Whether every node that may publish it orders the ids that are ahead of a backlog.
-        knows_backlogs: bool,
     },
     /// The import or rollback that made this version is published, and is about to be confirmed.
     ImportPublished(u64),
@@ -197,15 +195,10 @@ impl Write {
             Write::Import { checked_at: Some(version), .. } if state.last_upsert > *version => {
                 return Ok(Decision::Stale);
             }
-            Write::Import { ticket, parts, times, knows_backlogs, .. } => Op::Import {
+            Write::Import { ticket, parts, times, .. } => Op::Import {
                 request: ticket.request,
                 parts: parts.clone(),
-                timestamps: Timestamps::of_whole_region(
-                    times,
-                    state,
-                    Sweep::Records,
-                    *knows_backlogs,
-                ),
+                timestamps: Timestamps::of_whole_region(times, state, Sweep::Records),
             },
             Write::Rollback { .. } if state.is_deleted() => {
                 return Err(Error::NotFound("the region has been deleted".into()));
@@ -248,7 +241,7 @@ impl Write {
             }
             Write::Delete { ticket, times, .. } => Op::Delete {
                 request: ticket.request,
-                timestamps: Timestamps::of_whole_region(times, state, Sweep::Deletes, true),
+                timestamps: Timestamps::of_whole_region(times, state, Sweep::Deletes),
             },
             Write::Reserve if !state.is_new => return Ok(nothing),
             Write::Reserve => Op::Reserve,

@@ -1,13 +1,11 @@
 //! The cloud's machines, and their faults.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
-use cellsync_protocol::Digest;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -22,11 +20,6 @@ use crate::faults::Fault;
 use crate::model::Backup;
 use crate::payload::Payload;
 use crate::world::{ADMIN_KEY, REGIONS, World};
-
-/// Longer than a node goes without considering a switch of format.
-const LOOK_AT_FORMAT: Duration = Duration::from_secs(40);
-/// How an object of store format 4 begins.
-const NEWEST_FORMAT: &[u8] = b"CSOB\x04";
 
 pub(crate) struct Cluster {
     world: Arc<World>,
@@ -69,7 +62,6 @@ impl Cluster {
             store_timeout: world.sim.millis(3000..30_000),
             heartbeat_interval: Duration::from_secs(1),
             health_interval: Duration::from_secs(20),
-            format_switch_delay: world.sim.millis(1000..40_000),
             recent_requests: world.recent_requests,
             publish: PublishTuning {
                 rollback_window: world.rollback_window,
@@ -82,18 +74,6 @@ impl Cluster {
             ..Tuning::tiny()
         };
         Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
-    }
-
-    /// Starts the nodes. In some runs a node of 0.2.0 is about to leave, so the store keeps that
-    /// release's format until a call needs the current one.
-    pub async fn set_up(&mut self) -> Result<()> {
-        let path = Path::from("nodes/old");
-        if self.world.sim.allows(Fault::StoreInOldFormat) && self.world.sim.chance(0.25) {
-            self.world.sim.record(Fault::StoreInOldFormat);
-            self.objects.put(&path, heartbeat_of_0_2_0()?.into()).await?;
-        }
-        self.heal().await?;
-        Ok(self.objects.delete(&path).await?)
     }
 
     /// Injects faults until their period ends.
@@ -160,22 +140,6 @@ impl Cluster {
             if self.machines[number].running.is_none() {
                 self.start(number).await?;
             }
-        }
-        Ok(())
-    }
-
-    /// Healthy nodes must give the store the current format in time, if it started without.
-    pub async fn finish_upgrade(&self) -> Result<()> {
-        if self.world.sim.has_injected(Fault::StoreInOldFormat) {
-            tokio::time::sleep(self.tuning.format_switch_delay + LOOK_AT_FORMAT).await;
-            self.world.has_switched.store(true, Relaxed);
-            let slots = self.objects.list(Some(&"control".into())).try_collect::<Vec<_>>().await?;
-            let mut has_switched = false;
-            for slot in slots {
-                let bytes = self.objects.get(&slot.location).await?.bytes().await?;
-                has_switched |= bytes.starts_with(NEWEST_FORMAT);
-            }
-            ensure!(has_switched, "the store has never switched to the current format");
         }
         Ok(())
     }
@@ -292,11 +256,4 @@ impl Machine {
         }
         Ok(())
     }
-}
-
-/// A node's URL, build, key, a random value and the newest format that it reads.
-fn heartbeat_of_0_2_0() -> Result<Vec<u8>> {
-    let value = postcard::to_stdvec(&("https://old", "0.2.0", Digest::default(), [0u8; 8], 3u8))?;
-    let sealed = [b"CSOB\x01".as_slice(), &(value.len() as u32).to_le_bytes(), &value].concat();
-    Ok([sealed.as_slice(), &Digest::of(&sealed).0].concat())
 }

@@ -81,8 +81,6 @@ faults! {
     PromotedTooLate: "a promotion meets a capture that has been deleted",
     Patched: "a record gets a new payload and keeps its vector",
     RolledBack: "a region is rolled back among tablets' writes",
-    StoreInOldFormat: "nodes start on a store in the format of 0.2.0",
-    FormatSwitched: "such a store gets the current format among the writes",
     Retrained: "a retrain runs among the writes",
     RequestRepeatedLate: "a copy of an admin's write arrives long after its answer",
     Collected: "garbage collection deletes an object among the writes",

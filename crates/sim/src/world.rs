@@ -62,8 +62,6 @@ pub(crate) struct World {
     have_faults_ended: AtomicBool,
     /// The store is a backup that has yet to be restored.
     pub is_unrestored: AtomicBool,
-    /// The store is known to have switched to the current format.
-    pub has_switched: AtomicBool,
 }
 
 impl World {
@@ -94,7 +92,6 @@ impl World {
             vector_tags: Mutex::default(),
             have_faults_ended: AtomicBool::new(false),
             is_unrestored: AtomicBool::new(false),
-            has_switched: AtomicBool::new(false),
             sim,
         }
     }

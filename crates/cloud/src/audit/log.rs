@@ -99,10 +99,6 @@ impl Layout for Round {
     fn from_old((control_slot, region_slots, notes, events, common_slot): Self::Old) -> Round {
         Round { control_slot, region_slots, notes, events, common_slot, ..Round::default() }
     }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        Some((self.control_slot, &self.region_slots, &self.notes, &self.events, self.common_slot))
-    }
 }
 
 impl State for Copied {

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
 use bytes::Bytes;
-use cellsync_store::{Format, date_ms};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
@@ -21,7 +20,6 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use super::fitness::Condition;
 use super::forward::BEATS_OF_SILENCE;
 use super::{BEATS_TO_DEATH, Cluster, Peer};
-use crate::Result;
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
 /// On a ping, the URL of the node that sends it.
@@ -138,43 +136,6 @@ impl Cluster {
         }
     }
 
-    /// The URL of a running node that can't read `format`, for a command that pings nobody. A node
-    /// at rest looks like a dead one, so it waits until each such heartbeat is older than any rest.
-    pub async fn find_resting_node_lacking(&self, format: Format) -> Result<Option<String>> {
-        let lacking = || {
-            let peers = self.peers.lock().clone().unwrap_or_default();
-            let lacks = |peer: &Peer| peer.format < format && !self.is_replaced(peer);
-            Vec::from_iter(peers.into_iter().filter(|(_, peer)| lacks(peer)))
-        };
-        self.read_heartbeats(0).await?;
-        let mut newest_ms = None;
-        for (path, _) in lacking() {
-            newest_ms = newest_ms.max(self.store.written_ms(&path).await?);
-        }
-        let Some(newest_ms) = newest_ms else { return Ok(None) };
-        let now_ms =
-            self.store.new_object(self.context.host.random()).await?.map_or(0, |new| date_ms(&new));
-        let age = Duration::from_millis(now_ms.saturating_sub(newest_ms));
-        let rest = self.longest_rest().saturating_sub(age);
-        if !rest.is_zero() {
-            tracing::warn!(
-                "waiting up to {} s to see whether a node of an earlier release is running",
-                rest.as_secs()
-            );
-        }
-        let deadline = Instant::now() + rest;
-        while !lacking().is_empty() && Instant::now() < deadline {
-            sleep(self.beats(2)).await;
-            self.read_heartbeats(2).await?;
-            if let Some((_, peer)) =
-                lacking().into_iter().find(|(_, peer)| peer.liveness.lock().proven)
-            {
-                return Ok(Some(peer.info.url.clone()));
-            }
-        }
-        Ok(None)
-    }
-
     /// The answer to a ping. A node that is new waits to see this one beat in the store.
     ///
     /// A sender that this node takes for dead is told "not steady". Then both beat in the store and
@@ -215,11 +176,8 @@ impl Cluster {
 
     fn knows_sender(&self, headers: &HeaderMap) -> bool {
         let is_sender = |peer: &Peer| headers.get(SENDER).is_some_and(|url| *url == peer.info.url);
-        self.peers().iter().filter(|peer| is_sender(peer)).any(|peer| {
-            // An earlier release mustn't rest unless pings reach it, or a switch would shut it out.
-            let is_heard = peer.format == Format::NEWEST || self.is_steady(peer);
-            is_heard && peer.is_alive() && peer.liveness.lock().proven
-        })
+        let is_known = |peer: &Peer| peer.is_alive() && peer.liveness.lock().proven;
+        self.peers().iter().any(|peer| is_sender(peer) && is_known(peer))
     }
 
     async fn ping(&self, peer: &Peer) {

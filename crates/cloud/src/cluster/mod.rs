@@ -67,17 +67,15 @@ struct Heartbeat {
     info: NodeInfo,
     /// Random, so that each one changes the object.
     change: [u8; 8],
-    /// The newest store format that the node reads. Release 0.1.0 doesn't say.
+    /// The newest store format that the node reads. Only release 0.4.0 goes by it.
     format: u8,
-    /// Whether its collections leave a restore's objects alone. Those of 0.3.0 and before don't.
+    /// Without it, the restores of 0.4.0 would refuse a store on which this node runs.
     spares_restores: bool,
 }
 
 /// Another node.
 pub(crate) struct Peer {
     info: NodeInfo,
-    /// The newest store format that both it and this node read.
-    format: Format,
     liveness: Mutex<Liveness>,
     pings: Coalesced<()>,
     relays: Relays,
@@ -153,8 +151,6 @@ pub(crate) struct Cluster {
     has_left: AtomicBool,
     /// When this node started, or last had a reason to doubt which nodes are alive.
     doubted: Mutex<Instant>,
-    /// When this node started, or last saw a live one that can't read the newest format.
-    last_lacked: Mutex<Instant>,
     fitness: Mutex<Fitness>,
     congestion: Mutex<Congestion>,
     /// The number of the next request that this node relays. Each run starts at its own.
@@ -180,7 +176,6 @@ impl Cluster {
             has_newcomer: AtomicBool::default(),
             has_left: AtomicBool::default(),
             doubted: Mutex::new(Instant::now()),
-            last_lacked: Mutex::new(Instant::now()),
             fitness: Mutex::default(),
             congestion: Mutex::default(),
             in_hand: Mutex::default(),
@@ -191,8 +186,7 @@ impl Cluster {
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
         let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
         let (stands_aside, peers) = (self.stands_aside(), self.peers.lock());
-        let is_shut_out = |peer: &Peer| peer.format < self.store.format();
-        let able = peers.as_ref()?.values().filter(|p| p.takes_requests() && !is_shut_out(p));
+        let able = peers.as_ref()?.values().filter(|p| p.takes_requests());
         let best = able.max_by_key(|peer| rank(&peer.info.url))?;
         (stands_aside || rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
     }
@@ -262,7 +256,6 @@ impl Cluster {
         });
         let peers = try_join_all(observe).await?.into_iter().flatten().collect();
         *self.peers.lock() = Some(peers);
-        self.note_older_nodes();
         Ok(())
     }
 
@@ -283,7 +276,7 @@ impl Cluster {
         beats: u32,
     ) -> Result<Option<(Path, Arc<Peer>)>> {
         let Some(peer) = known.and_then(|known| known.get(&location)) else {
-            let Heartbeat { info, format, .. } = match self.store.get_value(&location).await {
+            let Heartbeat { info, .. } = match self.store.get_value(&location).await {
                 Ok(Some(heartbeat)) => heartbeat,
                 Ok(None) | Err(Error::Damaged(_)) => return Ok(None),
                 Err(error) => return Err(error),
@@ -308,7 +301,6 @@ impl Cluster {
             };
             let peer = Peer {
                 info,
-                format: Format::up_to(format),
                 liveness: Mutex::new(liveness),
                 pings: Coalesced::default(),
                 relays: Relays::default(),

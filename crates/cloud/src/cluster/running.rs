@@ -6,18 +6,21 @@ use std::time::Duration;
 use cellsync_store::date_ms;
 use tokio::time::{Instant, sleep};
 
-use super::{Cluster, FOLDER, Heartbeat};
+use super::{Cluster, FOLDER, Heartbeat, NodeInfo};
 use crate::{Error, Result};
 
 impl Cluster {
-    /// The URL of a running node, for a command. With `only_earlier`, it leaves out those that spare a
-    /// restore. A node at rest looks like a dead one, so it waits until each heartbeat has outlasted any rest.
-    pub async fn find_running_node(&self, only_earlier: bool) -> Result<Option<String>> {
+    /// Any running node that `is_wanted`. A node at rest looks like a dead one, so it waits until each
+    /// such heartbeat has outlasted any rest.
+    pub async fn find_running_node(
+        &self,
+        is_wanted: impl Fn(&NodeInfo) -> bool,
+    ) -> Result<Option<NodeInfo>> {
         let (folder, mut first_seen) = (FOLDER.into(), BTreeMap::new());
         for object in self.store.list(&folder).await? {
             match self.store.get_value::<Heartbeat>(&object.location).await {
-                Ok(Some(beat)) if !(only_earlier && beat.spares_restores) => {
-                    first_seen.insert(object.location.clone(), (object, beat.info.url));
+                Ok(Some(beat)) if is_wanted(&beat.info) => {
+                    first_seen.insert(object.location.clone(), (object, beat.info));
                 }
                 Ok(_) | Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
@@ -36,9 +39,10 @@ impl Cluster {
         while Instant::now() < deadline {
             sleep(self.beats(2)).await;
             for object in self.store.list(&folder).await? {
-                if let Some((_, url)) = first_seen.get(&object.location).filter(|it| it.0 != object)
+                if let Some((_, node)) =
+                    first_seen.get(&object.location).filter(|it| it.0 != object)
                 {
-                    return Ok(Some(url.clone()));
+                    return Ok(Some(node.clone()));
                 }
             }
         }

@@ -36,14 +36,14 @@ pub(crate) struct RetiredToken {
     wipe: bool,
 }
 
-/// How many tokens of its name had been wiped when a secret was issued. Release 0.3.0 doesn't say.
+/// How many tokens of its name had been wiped when a secret was issued. Release 0.3.0 doesn't say,
+/// nor does 0.4.0 beside another release.
 fn wiped_before(secret: &[u8]) -> Option<u8> {
     let (&count, rest) = secret.strip_suffix(REMEMBERED)?.split_last()?;
     rest.ends_with(COUNTED).then_some(count)
 }
 
-/// Release 0.3.0 would answer a repeat of a request that it knows with a secret that has no count,
-/// and so doesn't work. It refuses the repeat of one that it doesn't know.
+/// What release 0.4.0 logged in place of a request whose secret has a count.
 fn disguised(request: Digest) -> Digest {
     Digest::of_value(&request)
 }
@@ -120,8 +120,8 @@ impl Control {
     }
 
     /// The secret of a new token, made of one that was `derived` from its request. It keeps the marks
-    /// that any earlier copy of the request got. It `counts_wipes` only if every node could repeat that.
-    pub fn secret_to_issue(&self, name: &str, derived: [u8; 32], counts_wipes: bool) -> [u8; 32] {
+    /// that any earlier copy of the request got.
+    pub fn secret_to_issue(&self, name: &str, derived: [u8; 32]) -> [u8; 32] {
         let ending_in = |marks: &[u8]| {
             let mut secret = derived;
             secret[derived.len() - marks.len()..].copy_from_slice(marks);
@@ -135,7 +135,7 @@ impl Control {
             let secret = Digest::of(form);
             tokens.iter().any(|token| token.secret == secret)
         });
-        issued.unwrap_or(if counts_wipes { counting(wiped) } else { ending_in(REMEMBERED) })
+        issued.unwrap_or(counting(wiped))
     }
 
     /// Whether a device with a token reads `region`, or may upload to it.
@@ -176,7 +176,7 @@ impl Control {
             device.assign(&asked.regions)?;
         }
         device.secret = Some(Digest::of(secret));
-        device.issued_by = wiped_before(secret).map_or(request, |_| disguised(request));
+        device.issued_by = request;
         Ok(Some(Edit::Device(name.clone(), device)))
     }
 

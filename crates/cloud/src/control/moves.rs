@@ -81,7 +81,7 @@ impl Control {
 
     /// Takes in that a device is about to become `new`.
     pub(super) fn follow_reassignment(&mut self, slot: u64, name: &str, new: &Device) {
-        // Nodes of 0.2.0 would not know of the move.
+        // The logs of 0.2.0 have no history, and its reassignments began no move.
         let Some(old) = self.devices.get(name).filter(|_| self.history.is_some()) else { return };
         if old.regions == new.regions && old.secret == new.secret {
             return;

@@ -7,7 +7,6 @@ use cellsync_protocol::Digest;
 use cellsync_region::Author;
 use cellsync_region::verdicts::Verdict;
 use cellsync_store::stored::Layout;
-use serde::Serialize;
 
 use super::{Control, Deletion, Edit, Entry, Subject};
 
@@ -19,12 +18,6 @@ impl Layout for Control {
     fn from_old(mut old: Control) -> Control {
         old.may_lack_tokens = old.keys.remove(&LACKED_TOKENS).is_some();
         old
-    }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let mut old = Control { enrolled_ms: Default::default(), ..self.clone() };
-        old.keys.extend(self.may_lack_tokens.then_some((LACKED_TOKENS, None)));
-        self.history.is_none().then_some(old)
     }
 }
 
@@ -41,35 +34,16 @@ impl Layout for Entry {
         }
         old
     }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let is_old = |edit: &Edit| {
-            matches!(
-                edit,
-                Edit::Embedding(_)
-                    | Edit::Fix { .. }
-                    | Edit::Region(_)
-                    | Edit::Device(..)
-                    | Edit::Key(..)
-                    | Edit::RetiredTokens(..)
-                    | Edit::KeyName(..)
-                    | Edit::DefaultCaptures(_)
-            )
-        };
-        let Entry { edits, author, verdict, deletion, subject, .. } = self;
-        edits.iter().all(is_old).then_some((edits, author, verdict, deletion, subject))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use cellsync_store::log::State;
-    use cellsync_store::stored::from_postcard;
 
     use super::*;
 
     #[test]
-    fn the_key_that_stood_for_lacking_tokens_is_read_as_that_and_written_back() {
+    fn the_key_that_stood_for_lacking_tokens_is_read_as_that() {
         let mut control = Control::default();
         control.apply(
             1,
@@ -77,11 +51,9 @@ mod tests {
         );
         assert!(control.may_lack_tokens && control.keys.is_empty());
 
-        let saved = postcard::to_stdvec(&control.to_old().unwrap()).unwrap();
-        let old: Control = from_postcard(&saved).unwrap();
-        assert!(old.keys.contains_key(&LACKED_TOKENS));
+        let mut old = Control::default();
+        old.keys.insert(LACKED_TOKENS, None);
         let read = Control::from_old(old);
         assert!(read.may_lack_tokens && read.keys.is_empty());
-        assert!(Entry::of(vec![Edit::MayLackTokens]).to_old().is_none());
     }
 }

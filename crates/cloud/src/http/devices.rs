@@ -14,7 +14,6 @@ use cellsync_protocol::{Digest, Token, routes, v2};
 use cellsync_server::{
     ApiError, Json, MAX_BODY_BYTES, Path, Query, bearer, check_count, parse, read_body,
 };
-use cellsync_store::Format;
 use serde::Deserialize;
 
 use super::auth::{Access, Need};
@@ -46,15 +45,11 @@ pub(super) async fn enroll(
     }
     let seed = secret_for(&cloud, &headers, &body).await?;
     let request = Digest::of(&seed);
-    let counts_wipes = cloud.cluster.is_of_one_release();
     let secret = |control: &Control, device: &Enrolment| {
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
-        control.secret_to_issue(&device.name, derived, counts_wipes)
+        control.secret_to_issue(&device.name, derived)
     };
     let enroll = async |attempt: Attempt| {
-        if devices.iter().any(|device| device.first.is_some()) {
-            check_switched(&cloud).await?;
-        }
         let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
         let draft = access
             .control()
@@ -144,30 +139,11 @@ pub(super) async fn reassign(
         Ok(control.reassign(&device, regions)?.into_iter().chain(drop_first).chain(first).collect())
     };
     let subject = || Some(Subject::Assignment(device.clone()));
-    let reassign = async |attempt| {
-        if assignment.drop_first || assignment.first.is_some() {
-            check_switched(&cloud).await?;
-        }
-        assign(&cloud, access.control(), attempt, subject(), edits).await
-    };
+    let reassign =
+        async |attempt| assign(&cloud, access.control(), attempt, subject(), edits).await;
     cloud.once_unkept(repeats.of(Action::Reassign, Scope::Control, &body), reassign).await?;
     tracing::info!(device, ?regions, "reassigned");
     Ok(Json(assignment))
-}
-
-/// Refuses options that only format 4 can log, until the store has switched. A switch can't be undone,
-/// and until then no tablet has come that would heed them.
-async fn check_switched(cloud: &Cloud) -> crate::Result<()> {
-    cloud.control.refresh().await?;
-    if !cloud.has_format(Format::Fourth) {
-        return Err(Error::Conflict(
-            "`first` and `drop_first` need store format 4, after which the nodes can't go back to \
-             0.2.0: leave them out, or upgrade every node and let one upgraded tablet sync, which \
-             switches the store"
-                .into(),
-        ));
-    }
-    cloud.require_history().await.map(drop)
 }
 
 /// Logs edits that give regions to devices, as decided on `checked` or a later state.

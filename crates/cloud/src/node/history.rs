@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cellsync_region::Author;
-use cellsync_store::Format;
 use cellsync_store::log::Tip;
 
 use super::Cloud;
@@ -11,10 +10,8 @@ use crate::Result;
 use crate::control::{Control, Edit, Entry, History, TimeFloors};
 
 impl Cloud {
-    /// A fresh control state that has a history. It switches the store to format 4 if need be.
+    /// A fresh control state that has a history. A new store has none, nor has one of 0.2.0 or earlier.
     pub async fn require_history(&self) -> Result<Arc<Tip<Control>>> {
-        self.require_format(Format::Fourth).await?;
-        // A copy that was made during the switch may have only a region's slot in format 4.
         let first = || Entry::of(vec![Edit::History(History::first(&self.context))]);
         let entry = |control: &Control| Ok(control.history().is_none().then(first));
         self.control.update(entry).await
@@ -31,6 +28,7 @@ impl Cloud {
         is_drill: bool,
         other_edits: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
+        self.bar_old_nodes().await?;
         self.require_history().await?;
         let edits = |control: &Control| {
             let (mut edits, mut floors) = (other_edits(control)?, floors.clone());

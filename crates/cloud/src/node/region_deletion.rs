@@ -29,14 +29,8 @@ impl Cloud {
         self.append_entry(None, announce).await?;
         let writers = control.devices.iter().filter(|(_, device)| device.writes(name));
         let writers = Vec::from_iter(writers.map(|(device, _)| device));
-        let mut times = self.highest_times(control, writers, Some(name)).await?;
-        if control.collection().is_none() {
-            return region.delete(ticket, times).await.map(drop);
-        }
-        let replay = &self.served(control, name)?.replay;
-        Box::pin(replay.pass_unrepeatable_writes(&mut times)).await?;
-        region.delete(ticket, times).await?;
-        Box::pin(replay.repeat_deletes_ahead(&region.seen().await?, None)).await
+        let times = self.highest_times(control, writers, Some(name)).await?;
+        region.delete(ticket, times).await.map(drop)
     }
 
     /// After this, the deletion of a region that `control` announces has happened or never will.

@@ -2,7 +2,6 @@
 //! they go to a region's writer only so that they aren't done twice.
 
 mod damage;
-mod format;
 mod news;
 mod uploads;
 
@@ -60,9 +59,6 @@ impl Cloud {
             }),
             self.every(tuning.collect_interval, "collect", || {
                 self.unless_unrestored(self.collect_own())
-            }),
-            self.every(publish * ROUNDS_TO_FULL_PUBLISH, "switch the store's format", || {
-                self.unless_unrestored(self.switch_format_when_due())
             }),
         );
     }

@@ -19,7 +19,6 @@ mod openapi;
 mod overload;
 mod promotions;
 mod races;
-mod read_notes;
 mod regions;
 mod restore;
 mod rig;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::rig::*;
 use crate::storage::acknowledge_all;
-use crate::upgrade::{sealed, start_old_node};
+use crate::upgrade::sealed;
 
 const DELETE: &str = "DELETE /v1/regions/north";
 
@@ -98,15 +98,12 @@ async fn of_deleting_a_region_and_moving_a_tablet_to_it_only_one_succeeds() {
             json!({"devices": [{"name": "t", "regions": ["north"], "replace": true}]}),
         ),
     ];
-    for (call, format) in moves.into_iter().flat_map(|call| [(call.clone(), 3), (call, 4)]) {
+    for call in moves {
         let delete = (DELETE, Value::Null);
         let races = [(&delete, "regions/north/slots", &call), (&call, "control/slots", &delete)];
         for ((line, body), log, (quick_line, quick_body)) in races {
             let cluster = Cluster::new(Tuning::default());
-            // A store keeps its format for a day after the last older node has gone.
-            let old = start_old_node(&cluster, format, seconds(1)).await;
             let (slow, quick) = (cluster.start_idle().await, cluster.start_idle().await);
-            old.abort();
             quick.upsert("north", &["a"]).await;
             Tablet::enroll(&quick, "t", "south").await;
             let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(10));

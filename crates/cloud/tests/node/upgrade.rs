@@ -1,4 +1,4 @@
-//! When a store switches to a later format, beside a node of an older release.
+//! Keeping the nodes of releases before 0.4.0 and those of this one apart.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use crate::rig::*;
 
 const OLD_URL: &str = "http://old-node";
+const BAR: &str = "unfinished-update";
 
 /// An encoded `value` in the store's wrapper.
 pub fn sealed(format: u8, value: &[u8]) -> Vec<u8> {
@@ -18,12 +19,14 @@ pub fn sealed(format: u8, value: &[u8]) -> Vec<u8> {
     [&covered[..], &Digest::of(&covered).0].concat()
 }
 
-/// Makes a log's last slot, in format 3, one of an earlier release, which lacks the store's time.
+/// Takes the store's time off a log's last slot, as releases before 0.2.0 gave none.
 pub async fn backdate_last_slot_of(cluster: &Cluster, log: &str) {
-    const STORE_TIME_BYTES: usize = 7;
+    const STORE_TIME_BYTES: usize = 9;
+    const CBOR_NULL: u8 = 0xf6;
     let (name, slot) = cluster.stored(&format!("{log}/slots")).await.pop_last().unwrap();
     let end = 9 + u32::from_le_bytes(slot[5..9].try_into().unwrap()) as usize;
-    let older = [&sealed(2, &slot[9..end - STORE_TIME_BYTES])[..], &slot[end + 16..]].concat();
+    let value = [&slot[9..end - STORE_TIME_BYTES], &[CBOR_NULL]].concat();
+    let older = [&sealed(4, &value)[..], &slot[end + 16..]].concat();
     cluster.objects.put(&name.into(), older.into()).await.unwrap();
 }
 
@@ -53,154 +56,76 @@ pub async fn start_node_of(
     beats
 }
 
-/// The newest format of any sealed object.
-async fn newest_format(cluster: &Cluster) -> u8 {
-    let stored = cluster.stored("").await.into_values();
-    stored.filter_map(|bytes| bytes.strip_prefix(b"CSOB").map(|rest| rest[0])).max().unwrap()
+/// Release 0.3.0 starts no node and no command on a store with this object, unless it can read that.
+async fn bars_old_nodes(cluster: &Cluster) -> bool {
+    cluster.stored("").await.get(BAR).is_some_and(|mark| mark.starts_with(b"CSOB\x05"))
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_store_starts_in_the_newest_format_that_every_node_reads() {
-    for format in [3, 4] {
+async fn a_node_refuses_to_start_beside_one_from_before_0_4_and_changes_nothing() {
+    for (build, format, rest) in
+        [("0.1.0", 1, 1), ("0.2.0", 3, 1), ("0.3.0", 4, 1), ("0.3.0", 4, 120)]
+    {
         let cluster = Cluster::new(Tuning::default());
-        start_old_node(&cluster, format, Duration::from_millis(500)).await;
-        cluster.start_idle().await;
-        assert_eq!(newest_format(&cluster).await, format);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_refuses_to_start_beside_one_from_before_the_last_release() {
-    for (format, rest) in [(1, seconds(1)), (2, seconds(1)), (2, seconds(120))] {
-        let cluster = Cluster::new(Tuning::default());
-        let old = start_old_node(&cluster, format, rest).await;
+        let old = start_node_of(&cluster, build, format, seconds(rest)).await;
         let refusal = cluster.start_on(cluster.link()).await.err().unwrap().to_string();
-        assert!(refusal.contains(OLD_URL) && refusal.contains("stop it first"), "{refusal}");
-        assert!(cluster.stored("control").await.is_empty());
+        assert!(refusal.contains(OLD_URL) && refusal.contains("to 0.4.0 first"), "{refusal}");
+        assert!(cluster.stored("control").await.is_empty() && !bars_old_nodes(&cluster).await);
         old.abort();
         cluster.start_idle().await.upsert("north", &["a"]).await;
     }
 }
 
-/// A restore needs format 4.
-async fn call_that_switches(cluster: &Cluster, node: &Member) -> Result<(), String> {
-    let restored = node.node.restore_after(cluster.backup().objects, Default::default()).await;
-    restored.map(drop).map_err(|error| error.to_string())
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_call_that_needs_format_4_is_refused_until_the_old_node_has_gone() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 3, Duration::from_millis(500)).await;
-    let node = cluster.start().await;
-    let tablet = OldTablet::enroll(&node, "t", "north").await;
-    tablet.capture(&node, 1).await;
-    assert!(call_that_switches(&cluster, &node).await.unwrap_err().contains(OLD_URL));
-    assert_eq!(newest_format(&cluster).await, 3);
-
-    old.abort();
-    wait(150).await;
-    call_that_switches(&cluster, &node).await.unwrap();
-    let (_, newest) = cluster.stored("control/slots").await.pop_last().unwrap();
-    assert_eq!(newest[4], 4, "0.2.0 can't read the control log");
-    tablet.capture(&node, 2).await;
-    assert_eq!(cluster.start_idle().await.captured("north").await, ["t/1", "t/2"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_resting_node_whose_certificate_is_refused_holds_a_switch_back() {
-    let cluster = Cluster::new(Tuning::default());
-    let beat = postcard::to_stdvec(&((UNTRUSTED_URL, "0.2.0", Digest::default()), [0u8; 8], 3u8));
-    cluster.objects.put(&"nodes/old".into(), sealed(1, &beat.unwrap()).into()).await.unwrap();
-    let node = cluster.start().await;
-    wait(60).await;
-    assert!(call_that_switches(&cluster, &node).await.unwrap_err().contains(UNTRUSTED_URL));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_resting_node_whose_address_is_closed_to_the_others_holds_a_switch_back() {
-    let cluster = Cluster::new(Tuning::default());
-    start_old_node(&cluster, 3, seconds(120)).await;
-    let node = cluster.start().await;
-    wait(20).await;
-    assert!(call_that_switches(&cluster, &node).await.is_err(), "it is shut out");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_killed_node_holds_no_switch_back_once_a_new_one_has_its_address() {
-    for format in [2u8, 3] {
+async fn a_node_starts_beside_one_of_0_4_or_later_and_bars_the_older_ones() {
+    for build in ["0.4.0", "0.10.0"] {
         let cluster = Cluster::new(Tuning::default());
-        let card = ("http://node-1", "0.2.0", Digest::default());
-        let beat = sealed(1, &postcard::to_stdvec(&(card, [0u8; 8], format)).unwrap());
-        cluster.objects.put(&"nodes/old".into(), beat.into()).await.unwrap();
-        let began = tokio::time::Instant::now();
-        call_that_switches(&cluster, &cluster.start().await).await.unwrap();
-        assert!(began.elapsed() < seconds(15));
+        start_node_of(&cluster, build, 4, seconds(1)).await;
+        let node = cluster.start().await;
+        assert!(bars_old_nodes(&cluster).await);
+        assert_eq!(node.get("/v1/status").await["warnings"], json!([]));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_switches_by_itself_a_day_after_the_last_old_node() {
-    let interval = seconds(60);
-    let tuning =
-        Tuning { heartbeat_interval: interval, publish_interval: interval, ..Tuning::default() };
-    let cluster = Cluster::new(tuning);
-    let old = start_old_node(&cluster, 3, interval).await;
-    cluster.start().await.hold("north").await;
-    wait(30 * 3600).await;
-    old.abort();
-    wait(23 * 3600).await;
-    assert_eq!(newest_format(&cluster).await, 3);
-    wait(2 * 3600).await;
-    assert_eq!(newest_format(&cluster).await, 4);
+async fn a_killed_old_node_delays_no_start_of_a_node_that_has_its_address() {
+    let cluster = Cluster::new(Tuning::default());
+    let card = ("http://node-1", "0.3.0", Digest::default());
+    let beat = sealed(1, &postcard::to_stdvec(&(card, [0u8; 8], 4u8)).unwrap());
+    cluster.objects.put(&"nodes/old".into(), beat.into()).await.unwrap();
+    let began = tokio::time::Instant::now();
+    cluster.start().await;
+    assert!(began.elapsed() < seconds(15));
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_copies_of_an_enrolment_give_one_token_though_the_format_switches_between_them() {
+async fn a_backup_bars_old_nodes_once_it_is_restored() {
     let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 3, seconds(1)).await;
-    let (paused, node) = (cluster.start_idle().await, cluster.start_idle().await);
-    old.abort();
-    wait(150).await;
+    let node = cluster.start_idle().await;
     node.upsert("north", &["a"]).await;
-    let enroll = async |node: &Member| {
-        let body = json!({"devices": [{"name": "t", "regions": ["north"]}]}).to_string();
-        let request = node.request("POST /v1/devices").header("idempotency-key", "1");
-        node.send(request.body(body.into()).unwrap()).await.into_body()
-    };
-    let pause = Mishap::Frozen(tokio::time::Instant::now() + seconds(25));
-    *paused.link.mishap.lock() = Some(("requests", pause));
-    let switch_and_enroll = async {
-        wait(1).await;
-        node.node.restore_after(cluster.backup().objects, Default::default()).await.unwrap();
-        enroll(&node).await
-    };
-    let (late, first) = tokio::join!(enroll(&paused), switch_and_enroll);
-    assert_eq!(newest_format(&cluster).await, 4);
-    assert_eq!(late, first);
+    let copy = cluster.backup_by_command(&node).await;
+    let restored = copy.start_idle().await;
+    assert!(!bars_old_nodes(&copy).await, "a node has changed the backup");
+    restored.node.restore_after(cluster.objects.clone(), Default::default()).await.unwrap();
+    assert!(bars_old_nodes(&copy).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_and_drop_first_are_refused_until_the_store_has_switched() {
+async fn a_node_that_starts_replaces_a_damaged_bar() {
     let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 3, Duration::from_millis(500)).await;
+    cluster.start_idle().await.upsert("north", &["a"]).await;
+    cluster.objects.put(&BAR.into(), "rot".into()).await.unwrap();
+    cluster.start_idle().await.upsert("north", &["b"]).await;
+    assert!(bars_old_nodes(&cluster).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_names_an_old_node_that_was_paused_throughout_the_upgrade() {
+    let cluster = Cluster::new(Tuning::default());
+    start_node_of(&cluster, "0.3.0", 4, seconds(1)).await.abort();
     let node = cluster.start().await;
-    Tablet::enroll(&node, "t", "north").await;
-    node.upsert("south", &["a"]).await;
-    old.abort();
+    start_node_of(&cluster, "0.3.0", 4, seconds(1)).await;
     wait(150).await;
-    let new = json!({"name": "u", "regions": ["south"], "first": {"depot": 7}});
-    let calls = [
-        ("POST /v1/devices", json!({"devices": [new]})),
-        ("PUT /v1/devices/t", json!({"regions": ["south"], "first": {"depot": 7}})),
-        ("PUT /v1/devices/t", json!({"regions": ["south"], "drop_first": true})),
-    ];
-    for (line, body) in calls.clone() {
-        assert_eq!(node.ask(line, body).await.0, 409);
-    }
-    assert_eq!(newest_format(&cluster).await, 3);
-    call_that_switches(&cluster, &node).await.unwrap();
-    for (line, body) in calls {
-        assert_eq!(node.ask(line, body).await.0, 200);
-    }
+    let warnings = node.get("/v1/status").await["warnings"].to_string();
+    assert!(warnings.contains(OLD_URL) && warnings.contains("to 0.4.0 first"), "{warnings}");
 }

@@ -28,7 +28,6 @@ async fn every_version_that_a_tablet_reaches_is_the_logs() {
 
 async fn run(seed: u64, seen: &mut Seen) {
     let mut world = World::new(seed, PublishTuning::tiny());
-    world.format = [Format::Third, Format::Fourth][seed as usize % 2];
     let mut nodes = [world.node(), world.node()];
     let mut tablets = TABLETS.map(|name| (Tablet::new(name), None));
     for seq in 1..=250 {

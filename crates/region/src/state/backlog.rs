@@ -25,7 +25,7 @@ pub struct Backlog {
     time: u64,
     /// The highest time of each other id, by its key.
     ahead: BTreeMap<u64, u64>,
-    /// Of those ids, to find their writes in the log.
+    /// Of those ids. Only release 0.4.0 reads them, and without them its deletions beat the backlog.
     #[serde(default)]
     fingerprints: BTreeSet<Fingerprint>,
 }
@@ -79,14 +79,6 @@ impl Backlog {
     pub fn time(&self) -> u64 {
         // A write of time 0 would have no timestamp.
         self.time.max(1)
-    }
-
-    pub fn ids_ahead(&self) -> usize {
-        self.ahead.len()
-    }
-
-    pub fn fingerprints(&self) -> &BTreeSet<Fingerprint> {
-        &self.fingerprints
     }
 
     pub fn time_ahead(&self, id: &str) -> Option<u64> {

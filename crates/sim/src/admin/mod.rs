@@ -150,7 +150,6 @@ impl Admin {
         self.call_with_any_first("PUT", &format!("devices/{name}"), assignment).await
     }
 
-    /// Leaves the filter out if the store's format can't hold it yet, as the refusal advises.
     async fn call_with_any_first<T: DeserializeOwned>(
         &self,
         method: &str,
@@ -159,19 +158,7 @@ impl Admin {
     ) -> Reply<T> {
         let sim = &self.0.sim;
         let first = sim.injects(Fault::SomeRecordsFirst, 0.5).then(|| RandomFilter::new(sim).json);
-        let (has_switched, has_filter) = (self.0.has_switched.load(Relaxed), first.is_some());
-        match self.call(method, path, body(first)).await {
-            reply @ Reply::Done(_) => {
-                self.0.has_switched.fetch_or(has_filter, Relaxed);
-                return reply;
-            }
-            Reply::Refused(_, why)
-                if sim.has_injected(Fault::StoreInOldFormat)
-                    && !has_switched
-                    && why.contains("need store format") => {}
-            reply => return reply,
-        }
-        self.call(method, path, body(None)).await
+        self.call(method, path, body(first)).await
     }
 
     pub async fn revoke(&self, name: &str, wipe: bool) -> Reply<Value> {

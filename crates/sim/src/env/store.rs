@@ -102,15 +102,6 @@ impl ObjectStore for FaultyStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let is_create = options.mode == PutMode::Create;
-        if bytes
-            .iter()
-            .next()
-            .is_some_and(|head| matches!(head[..], [b'C', b'S', b'O', b'B', 2..=u8::MAX, ..]))
-            && self.sim.has_injected(Fault::StoreInOldFormat)
-            && !self.sim.has_injected(Fault::FormatSwitched)
-        {
-            self.sim.record(Fault::FormatSwitched);
-        }
         let (objects, target) = (self.objects.clone(), path.clone());
         let put = self.call(true, async move {
             let put = objects.put_opts(&target, bytes, options).await;

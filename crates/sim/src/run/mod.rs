@@ -72,7 +72,7 @@ impl Run {
 
     async fn set_up(&mut self) -> Result<()> {
         let world = self.world.clone();
-        self.cluster.set_up().await?;
+        self.cluster.heal().await?;
         self.admin.set_up().await?;
         for (region, feed) in REGIONS.iter().zip(&mut self.feeds) {
             self.admin.follow(region, feed).await?;
@@ -106,7 +106,8 @@ impl Run {
     pub async fn heal(&mut self) -> Result<()> {
         self.cluster.heal().await?;
         self.tablets.iter_mut().try_for_each(Tablet::heal)?;
-        tokio::join!(biased; sleep(SETTLING), self.cluster.finish_upgrade()).1
+        sleep(SETTLING).await;
+        Ok(())
     }
 
     /// Brings every tablet in step with all the others.

@@ -38,7 +38,6 @@ impl Tablet {
             Ok(status) => {
                 ensure!(self.revoked_at.is_none(), "{} syncs with a revoked token", self.name);
                 (self.rolled_back_at, self.has_synced) = (None, true);
-                self.world.has_switched.store(true, std::sync::atomic::Ordering::Relaxed);
                 ensure!(
                     status.pending <= self.most_writes_left_behind(),
                     "a sync of {} left {} writes pending",

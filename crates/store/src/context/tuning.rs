@@ -27,8 +27,6 @@ pub struct Tuning {
     pub collect_interval: Duration,
     /// How often a node saves the store's time. One calendar is believed for twice this.
     pub clock_interval: Duration,
-    /// An upgrade can be taken back until the older release has been gone for this long.
-    pub format_switch_delay: Duration,
     /// How often a node publishes what nobody has asked for yet.
     pub publish_interval: Duration,
     /// How often new centroids are trained.
@@ -87,7 +85,6 @@ impl Default for Tuning {
             store_has_own_clock: false,
             collect_interval: Duration::from_secs(6 * 3600),
             clock_interval: Duration::from_secs(1800),
-            format_switch_delay: Duration::from_hours(24),
             publish_interval: Duration::from_secs(5),
             retrain_interval: Duration::from_secs(7 * 24 * 3600),
             heartbeat_interval: Duration::from_millis(500),

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 
 use super::{Body, Log, READ_AHEAD, Slot, State, Tip, checkpoint};
-use crate::store::{Format, numbered, stored};
+use crate::store::{numbered, stored};
 use crate::{Error, Result};
 
 impl<S: State> Log<S> {
@@ -46,8 +46,7 @@ impl<S: State> Log<S> {
         store.copy_from(&other.context.store, stripes.into_iter().map(|(_, path)| path)).await?;
 
         let place = (end.slot + 1, end.digest);
-        let (closing, bytes, _) =
-            Slot::seal(&self.context, Format::NEWEST, place, closing, Body::default())?;
+        let (closing, bytes, _) = Slot::seal(&self.context, place, closing, Body::default());
         let create = async |number: u64| match number == closing.number {
             true => self.slots.create(&closing, bytes.clone(), Vec::new()).await,
             false => self.copy_slot(other, number).await,

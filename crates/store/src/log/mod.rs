@@ -46,8 +46,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::context::{Context, Era};
+use crate::store::stored;
 use crate::store::stored::Layout;
-use crate::store::{Format, stored};
 use crate::{Error, Result};
 
 /// How often a read, or a write that keeps losing its slot, starts again before it gives up.
@@ -99,10 +99,6 @@ impl<S: Layout> Layout for Tip<S> {
 
     fn from_old(Tip { slot, digest, state }: Tip<S::Old>) -> Tip<S> {
         Tip { slot, digest, state: S::from_old(state) }
-    }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        Some(Tip { slot: self.slot, digest: self.digest, state: self.state.to_old()? })
     }
 }
 
@@ -194,31 +190,9 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
-        self.append_as(self.context.store.format_to_write(), tip, entry, body).await
-    }
-
-    /// Appends an `entry` in `format`, unless the store has that or a later one already.
-    pub async fn switch_to(&self, format: Format, entry: impl Fn() -> S::Entry) -> Result<()> {
-        for _ in 0..ATTEMPTS {
-            let tip = self.refresh().await?;
-            if self.context.store.format() >= format {
-                return Ok(());
-            }
-            self.append_as(format, &tip, entry(), Body::default()).await?;
-        }
-        Err(self.contended())
-    }
-
-    async fn append_as(
-        &self,
-        format: Format,
-        tip: &Tip<S>,
-        entry: S::Entry,
-        body: Body,
-    ) -> Result<Option<Arc<Tip<S>>>> {
         let era = self.context.sightings.era();
         let (slot, bytes, stripes) =
-            Slot::seal(&self.context, format, (tip.slot + 1, tip.digest), entry, body)?;
+            Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body);
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let created = LogPosition { slot: slot.number, digest: slot.digest };
         let in_gap = async { Ok(won && Box::pin(self.has_filled_gap(created)).await?) };
@@ -246,7 +220,6 @@ impl<S: State> Log<S> {
             self.context.metrics.lost_races.inc();
             return Ok(None);
         }
-        self.context.store.note_format(format);
         let mut next = tip.clone();
         next.advance(&slot);
         self.slots.remember(Arc::new(slot));

@@ -110,23 +110,16 @@ impl<E: Layout> Layout for Slot<E> {
             format,
         }
     }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let Slot { number, parent, writer, unix_ms, nonce, stripe_bytes, entry, store_ms, .. } =
-            self;
-        Some((number, parent, writer, unix_ms, nonce, stripe_bytes, entry.to_old()?, store_ms))
-    }
 }
 
 impl<E: Layout> Slot<E> {
     /// A new slot, the object that holds it, and the stripes of its body if that is too long to fit.
     pub(super) fn seal(
         context: &Context,
-        format: Format,
         (number, parent): (u64, Digest),
         entry: E,
         body: Body,
-    ) -> Result<(Slot<E>, PutPayload, Vec<PutPayload>)> {
+    ) -> (Slot<E>, PutPayload, Vec<PutPayload>) {
         let stripe_bytes = context.tuning.stripe_bytes as u64;
         let store_ms = context.steady_unix_ms();
         let mut slot = Slot {
@@ -141,14 +134,14 @@ impl<E: Layout> Slot<E> {
             digest: Digest::default(),
             sealed_bytes: 0,
             start_of_age_ms: store_ms,
-            format: Some(format),
+            format: Some(Format::NEWEST),
         };
-        let (sealed, digest) = stored::seal_as(format, &slot)?;
+        let (sealed, digest) = stored::seal_tagged_with_digest(&slot);
         (slot.digest, slot.sealed_bytes) = (digest, sealed.len() as u64);
-        Ok(match slot.stripe_bytes {
+        match slot.stripe_bytes {
             Some(bytes) => (slot, sealed.into(), body.into_stripes(bytes.get() as usize)),
             None => (slot, [sealed].into_iter().chain(body.chunks).collect(), Vec::new()),
-        })
+        }
     }
 }
 
@@ -237,7 +230,6 @@ impl<E: Layout> Slots<E> {
         if slot.number != number {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
-        self.store.note_format(format);
         self.context.note_time(slot.unix_ms, slot.store_ms);
         let start_of_age_ms = self.context.clock.start_of_age(slot.written());
         Ok(Some((

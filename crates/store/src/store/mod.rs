@@ -34,7 +34,6 @@ use answers::{Absences, is_broken_connection};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 pub use format::Format;
-use format::NewestFormat;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use hedge::Hedger;
 pub use hiding::Hidden;
@@ -87,7 +86,6 @@ pub struct Store {
     trouble: Arc<[Trouble; 2]>,
     hedger: Arc<Hedger>,
     absences: Arc<Absences>,
-    format: Arc<NewestFormat>,
     identity: Arc<OnceLock<Identity>>,
     hidden: Arc<OnceLock<Box<dyn Hidden>>>,
     stand_ins: Arc<parking_lot::RwLock<BTreeMap<Path, Bytes>>>,
@@ -97,8 +95,7 @@ pub struct Store {
 
 impl Store {
     pub fn new(objects: Arc<dyn ObjectStore>, timeout: Duration, metrics: Arc<Metrics>) -> Store {
-        let (progress, hedger, format) =
-            (Arc::new(Progress::new()), Arc::default(), Arc::default());
+        let (progress, hedger) = (Arc::new(Progress::new()), Arc::default());
         Store {
             objects,
             timeout,
@@ -107,22 +104,11 @@ impl Store {
             trouble: Arc::default(),
             hedger,
             absences: Arc::default(),
-            format,
             identity: Arc::default(),
             hidden: Arc::default(),
             stand_ins: Arc::default(),
             turns: turns(),
         }
-    }
-
-    /// The format that logs are written in, as of this node's last read of the control log.
-    pub fn format(&self) -> Format {
-        self.format.get()
-    }
-
-    /// Notes that the store has a slot in `format`.
-    pub fn note_format(&self, format: Format) {
-        self.format.note(format);
     }
 
     /// A handle with queues of its own, for calls that mustn't wait for the others.

@@ -19,7 +19,7 @@ use crate::{Error, Result};
 const MAGIC: [u8; 4] = *b"CSOB";
 const ENVELOPE: Envelope<5, { size_of::<Digest>() }> = Envelope::PLAIN;
 
-/// A value that is written in the store's current format, such as a log's entry or state.
+/// A value that may be stored in any format, such as a log's entry or state.
 ///
 /// Its own serde layout is that of format 4. Use [`same_layout`] if formats 1 to 3 had the same.
 pub trait Layout: Serialize + DeserializeOwned {
@@ -27,9 +27,6 @@ pub trait Layout: Serialize + DeserializeOwned {
     type Old: DeserializeOwned;
 
     fn from_old(old: Self::Old) -> Self;
-
-    /// Something with the layout of [`Layout::Old`], unless the value needs format 4.
-    fn to_old(&self) -> Option<impl Serialize>;
 }
 
 /// Gives types the same fields in every format.
@@ -42,29 +39,20 @@ macro_rules! same_layout {
             fn from_old(old: Self) -> Self {
                 old
             }
-
-            fn to_old(&self) -> Option<impl serde::Serialize> {
-                Some(self)
-            }
         }
     )+};
 }
 pub use same_layout;
 
 impl Store {
-    /// The format that new slots and checkpoints get.
-    pub fn format_to_write(&self) -> Format {
-        self.format().max(Format::OLDEST_WRITTEN)
-    }
-
     /// A value that [`Store::put_versioned`] wrote, in any format, if it exists.
     pub async fn get_versioned<T: Layout>(&self, path: &Path) -> Result<Option<T>> {
         self.get(path).await?.map(|bytes| Ok(open_as(path, &bytes)?.0)).transpose()
     }
 
-    /// Writes a value in the store's current format.
+    /// Writes a value in the newest format.
     pub async fn put_versioned(&self, path: &Path, value: &impl Layout) -> Result<()> {
-        self.put(path, seal_as(self.format_to_write(), value)?.0).await
+        self.put(path, seal_tagged(value)).await
     }
 }
 
@@ -73,18 +61,13 @@ pub fn seal(value: &impl Serialize) -> (Bytes, Digest) {
     wrap(Format::First, value)
 }
 
-/// Wraps a value that no release before this one reads.
+/// Wraps a value in the newest format, whose fields have names.
 pub fn seal_tagged(value: &impl Serialize) -> Bytes {
-    wrap(Format::Fourth, value).0
+    seal_tagged_with_digest(value).0
 }
 
-/// Wraps a value in the layout that it has in `format`.
-pub fn seal_as(format: Format, value: &impl Layout) -> Result<(Bytes, Digest)> {
-    if format >= Format::Fourth {
-        return Ok(wrap(format, value));
-    }
-    let too_new = || Error::Unavailable("the write needs store format 4".into());
-    Ok(wrap(format, &value.to_old().ok_or_else(too_new)?))
+pub(crate) fn seal_tagged_with_digest(value: &impl Serialize) -> (Bytes, Digest) {
+    wrap(Format::NEWEST, value)
 }
 
 /// Wraps a value of under 4 GiB. The digest covers all the bytes before it.
@@ -122,7 +105,7 @@ pub fn open<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<(T, Digest
     unwrap(path, bytes, |same: T| same)
 }
 
-/// Unwraps a value that [`seal_as`] wrote.
+/// Unwraps a value whose layout depends on its format.
 pub fn open_as<T: Layout>(path: &Path, bytes: &[u8]) -> Result<(T, Digest)> {
     unwrap(path, bytes, T::from_old)
 }

@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use super::log_ends::LogEnds;
 use super::{collection_id, delete_many, other_store, read_control};
-use crate::node::closure::bar;
+use crate::node::old_nodes::BAR;
 use crate::{Error, Result};
 
 /// It is in a copy throughout its first run, and names the collection that is being copied.
 const UNFINISHED: &str = "unfinished-backup";
-/// It is in a copy throughout an update. The [bar] has the same name.
+/// It is in a copy throughout an update. The [`BAR`] has the same name.
 pub(in crate::node) const UNFINISHED_UPDATE: &str = "unfinished-update";
 /// The id of the last update that got to its end, or 0 after a first run. It outweighs a mark of
 /// that run, which may land late.
@@ -144,8 +144,12 @@ impl Update {
 
     async fn read_mark(copy: &Store) -> Result<Option<Update>> {
         let mark = Path::from(UNFINISHED_UPDATE);
-        let bytes = with_retries(|| copy.get(&mark)).await?.filter(|it| !bar::is_bar(it));
-        bytes.map(|bytes| Ok(stored::open(&mark, &bytes)?.0)).transpose()
+        let bytes = with_retries(|| copy.get(&mark)).await?.filter(|it| *it != BAR);
+        match bytes.map(|bytes| stored::open(&mark, &bytes)).transpose() {
+            // No other store is ever updated, so that was the bar.
+            Err(_) if !with_retries(|| copy.is_untouched_copy()).await? => Ok(None),
+            read => Ok(read?.map(|(update, _)| update)),
+        }
     }
 }
 
@@ -190,8 +194,7 @@ pub(crate) async fn discard_unfinished_update(copy: &Store) -> Result<()> {
     let Some(Update { last_backup, .. }) = Update::read(copy).await? else { return Ok(()) };
     remove_all_after(copy, &last_backup).await?;
     let mark = Path::from(UNFINISHED_UPDATE);
-    with_retries(|| copy.delete(&mark)).await?;
-    with_retries(|| bar::renew(copy)).await
+    with_retries(|| copy.delete(&mark)).await
 }
 
 /// Notes where the logs of a `copy` end, since writes of an update that has failed may yet land there.

@@ -14,7 +14,6 @@ use object_store::path::Path;
 use super::{Copier, PARALLEL_REGIONS, delete_many, for_each};
 use crate::control::Control;
 use crate::node::Cloud;
-use crate::node::closure::bar;
 use crate::{Error, Result};
 
 #[derive(Default)]
@@ -49,7 +48,6 @@ impl Copier<'_> {
             obsolete.extend(gone_audit_notes);
         }
         delete_many(self.to, obsolete).await?;
-        with_retries(|| bar::renew(self.to)).await?;
         for_each(to_sweep, |name| async move {
             unless_damaged(with_retries(|| sweep(copy, control, &name)).await)
         })

@@ -7,7 +7,6 @@
 //! The cloud is closed for as long as the store lacks a slot that was seen in its present history,
 //! or in a later one. So a restore opens it by beginning another history, and so does putting the slot back.
 
-pub(super) mod bar;
 mod cached;
 mod revocations;
 mod scratch;

@@ -19,7 +19,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::{CONTROL_LOG, LEASE, PARALLEL_CHECKS, bar};
+use super::{CONTROL_LOG, LEASE, PARALLEL_CHECKS};
 use crate::control::{Control, Edit, Entry, Subject};
 use crate::node::Cloud;
 use crate::requests::Attempt;
@@ -97,11 +97,10 @@ impl Cloud {
         revokee: Revokee,
         decide: impl Fn(&Control) -> Result<Vec<Edit>>,
     ) -> Result<Control> {
-        let subject = revokee.subject();
         let closure = match self.check_sightings().await {
             Err(Error::RestoreNeeded(closure)) if attempt.earlier.is_none() => closure,
             Ok(()) | Err(Error::RestoreNeeded(_)) => {
-                return self.edit_subject(attempt, subject, decide).await;
+                return self.edit_subject(attempt, revokee.subject(), decide).await;
             }
             Err(error) => return Err(error),
         };
@@ -115,12 +114,6 @@ impl Cloud {
         let unix_ms = self.context.host.clock.unix_ms();
         let pending = PendingRevocation { request, since, author, unix_ms, revokee, keys };
         self.context.store.create_or_get(&pending.path(), stored::seal_tagged(&pending)).await?;
-        // Nodes of 0.3.0 heed only the log, and the bar stops none that runs already.
-        bar::put_up(&self.context.store).await?;
-        self.cluster.settle_other_releases().await;
-        if !self.cluster.is_of_one_release() {
-            self.edit_subject(Attempt { is_repeatable: true, ..attempt }, subject, decide).await?;
-        }
         sleep(LEASE).await;
         // Whoever opens the cloud after this check finds the revocation.
         match self.check_open().await {
@@ -186,7 +179,7 @@ impl Cloud {
     pub(super) async fn log_revocations_once_log_is_back(&self) -> Result<()> {
         if self.read_pending_revocations().await?.is_empty() {
             self.closure.revocations.lock().clear();
-            return bar::lift(&self.context.store).await;
+            return Ok(());
         }
         let (store, log) = (&self.context.store, Path::from(CONTROL_LOG));
         let mut objects = store.list(&log).await?;
@@ -216,8 +209,6 @@ impl Cloud {
         if !all.is_empty() {
             // By then no node trusts a read of the log that lacks them.
             sleep(LEASE).await;
-            // Before the notes, as they are what has this tried again.
-            bar::lift(&self.context.store).await?;
             self.context
                 .store
                 .delete_all(all.iter().map(PendingRevocation::path).collect())

@@ -50,7 +50,6 @@ impl Cloud {
         self.closure.scratch.lock().get_or_insert_with(|| {
             let Context { name, host, store, tuning, .. } = &*self.context;
             let context = Context::new(name, host.clone(), store.overlay(), tuning.clone());
-            context.store.note_format(store.format());
             // No region has such a name, and a node clears that folder as it starts.
             let cache = self.cache.join(SEARCH_DIR).join(format!("+{}", Digest(host.random())));
             if let Err(error) = host.disk.create_dir_all(&cache) {

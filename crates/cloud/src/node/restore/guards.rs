@@ -40,25 +40,12 @@ impl Cloud {
     }
 
     /// Refuses a command's restore if a node runs on its store that it would harm, or be harmed by.
-    pub async fn check_running_nodes(&self, restore: Restore, has_lost_store: bool) -> Result<()> {
+    pub async fn check_running_nodes(&self, restore: Restore) -> Result<()> {
         if restore.drill && self.may_be_live().await? {
-            return self
-                .cluster
-                .find_running_node(false)
-                .await?
-                .map_or(Ok(()), |url| Err(live(&url)));
+            let running = self.cluster.find_running_node(|_| true).await?;
+            return running.map_or(Ok(()), |node| Err(live(&node.url)));
         }
-        // A node that starts on a copy collects nothing.
-        if has_lost_store
-            && !self.context.store.is_untouched_copy().await?
-            && let Some(url) = self.cluster.find_running_node(true).await?
-        {
-            return Err(Error::Conflict(format!(
-                "the node {url} runs an earlier release, which may erase what the restore carries \
-                 over: stop it first"
-            )));
-        }
-        Ok(())
+        self.check_no_node_is_too_old().await
     }
 
     /// Whether nothing in the store tells it from the one that the fleet uses.

@@ -2,7 +2,7 @@
 //! confirms a revocation. After that a restore opens it.
 
 use super::*;
-use crate::upgrade::start_node_of;
+use crate::upgrade::{start_node_of, start_old_node};
 
 async fn put_back(lost: &Cluster, store: &Cluster, overwrites: bool) {
     let present = store.stored("").await;
@@ -215,29 +215,6 @@ async fn a_collection_that_the_closure_overtakes_erases_no_slot_that_only_memory
     assert_eq!(node.region("north").await.1, 2);
 }
 
-/// Release 0.3.0 starts no node and no command on a store with this object, unless it can read that.
-async fn bars_earlier_releases(cluster: &Cluster) -> bool {
-    cluster.stored("").await.get("unfinished-update").is_some_and(|mark| mark[4] > 4)
-}
-
-#[tokio::test(start_paused = true)]
-async fn earlier_releases_are_kept_off_a_store_and_its_copies_until_a_revocation_is_logged() {
-    let Incident { lost, closed, nodes: [node, _], .. } = Incident::stage().await;
-    let copy = closed.backup_by_command(&node).await;
-    assert!(bars_earlier_releases(&closed).await && bars_earlier_releases(&copy).await);
-    node.node.back_up(copy.objects.clone()).await.unwrap();
-    assert!(bars_earlier_releases(&copy).await);
-
-    let restored = copy.backup();
-    restored.start_idle().await.ok("POST /v1/restore", json!({"accept_loss": true})).await;
-    node.node.restore_after(lost.objects.clone(), Default::default()).await.unwrap();
-    node.upsert("north", &["c"]).await;
-    node.node.back_up(copy.objects.clone()).await.unwrap();
-    for store in [restored, closed, copy] {
-        assert!(!bars_earlier_releases(&store).await);
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_closed_clouds_revocation_stops_a_write_that_is_stuck_since_before_the_closure() {
     for (log, line, body, listing) in [
@@ -279,30 +256,11 @@ async fn a_closed_clouds_revocation_fences_the_logs_though_a_node_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_node_from_before_0_4_has_a_closed_cloud_log_a_revocation_at_once() {
-    for (build, is_logged) in [("0.3.0", true), ("0.4.0", false), ("0.10.0", false)] {
-        let Incident { closed, .. } = Incident::stage().await;
-        let other = start_node_of(&closed, build, 4, seconds(1)).await;
-        let (node, before) = (closed.start().await, closed.stored("control/slots").await.len());
-        node.ok("DELETE /v1/devices/t", Value::Null).await;
-        other.abort();
-        let slots = closed.stored("control/slots").await.len() - before;
-        assert_eq!(slots, 1 + usize::from(is_logged), "{build}");
-    }
-}
-
-/// An incident in which the tablet `t` was then revoked beside a running node of an earlier release.
-async fn incident_beside_an_old_node() -> Incident {
+async fn a_restore_loses_nothing_after_a_revocation_beside_a_running_node_of_0_4() {
     let incident = Incident::stage().await;
-    let old = start_old_node(&incident.closed, 4, seconds(1)).await;
+    let old = start_node_of(&incident.closed, "0.4.0", 4, seconds(1)).await;
     incident.closed.start().await.ok("DELETE /v1/devices/t", Value::Null).await;
     old.abort();
-    incident
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restore_loses_nothing_after_a_revocation_beside_a_running_old_node() {
-    let incident = incident_beside_an_old_node().await;
     let node = &incident.nodes[0];
     incident.restore(node).await;
     incident.check_shut_out(node).await;
@@ -344,28 +302,6 @@ async fn a_closed_clouds_revocation_stops_a_write_that_a_killed_node_had_sent() 
         status != 200 || has_record().await == 200,
         "the delete has landed after the revocation"
     );
-}
-
-/// A known bug: once its heartbeat is removed, nothing shows that such a node may yet go on.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a node that heeds only the logs lets the key in")]
-async fn a_closed_clouds_revocation_holds_at_an_old_node_that_was_paused_for_long() {
-    let (store, close, key) = gone_back_with_a_leaked_key().await;
-    let old = start_old_node(&store, 4, seconds(1)).await;
-    let node = store.start().await;
-    old.abort();
-    wait(15 * 60).await;
-    close(&node).await;
-    let (status, _) = node.ask("DELETE /v1/keys/leaked", Value::Null).await;
-
-    // What a running node of 0.3.0 reads of the store.
-    let view = store.backup();
-    for name in store.stored("revocations").await.into_keys().chain(["unfinished-update".into()]) {
-        view.objects.delete(&name.into()).await.unwrap();
-    }
-    let (read, _) =
-        view.start_idle().await.with_key(&key).ask("GET /v1/collection", Value::Null).await;
-    assert!(status != 200 || read == 401, "a node that heeds only the logs lets the key in");
 }
 
 #[tokio::test(start_paused = true)]

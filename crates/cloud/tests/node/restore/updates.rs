@@ -50,10 +50,7 @@ async fn an_update_writes_none_of_the_records_that_the_backup_has() {
             rewritten.push(&**name);
         }
     }
-    assert_eq!(
-        rewritten,
-        ["last-update", "regions/north/acknowledged", "regions/north/read/latest"]
-    );
+    assert_eq!(rewritten, ["last-update", "regions/north/acknowledged"]);
     check(&copy, 16).await;
 }
 

@@ -8,7 +8,6 @@ use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
-use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
@@ -176,7 +175,6 @@ impl Cluster {
     pub fn go_back_to(&mut self, backup: InMemory) -> Arc<InMemory> {
         let sim = self.world.sim.clone();
         sim.record(Fault::CloudRestored);
-        self.world.has_switched.store(false, Relaxed);
         self.stop();
         // A node that keeps its cache closes the cloud before the snapshot has taken a write.
         for machine in self.machines.iter_mut().filter(|_| sim.chance(0.8)) {

@@ -8,7 +8,6 @@ mod reply;
 mod writes;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;

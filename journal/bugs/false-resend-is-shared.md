@@ -7,6 +7,7 @@
 **Cause.** Only the lost store knew which captures it had shared. A true resend and a false one can have the same bytes.
 
 **Fix.** A tablet's word may hold a capture, and never shares one. The cloud ignores `were_shared`, and no longer keeps the version at which a region last shared.
+Tablets no longer send it, nor note which adds were shared. A node of 0.4.0 then gives their resends the present mode too.
 
 **What failed.** The cloud first believed the claim for any version before the change to `hold`, and then only if the region had shared since the last lossy restore. That narrowed the hole, and left it.
 It was kept because closing it takes the lost captures out of other tablets' searches. But one promotion mends that, while a forged share reaches every tablet of the region.

@@ -14,6 +14,12 @@ One sync on 0.4.0 before the loss prevents it.
 
 **Cause.** The open's date went with the store, and its calendar's reading is impossible. Such an open gets the earliest date only if its folder has heard of an earlier history: see `may_have_lost_dates` in `crates/device/src/table/dating.rs`. This one has heard of none, and gets the latest.
 
-A new folder that captured the key after the delete, under the same calendar, seems to leave the same bytes, and its capture must win. So this may be one of the [calendars that leave no trace](open-calendars-that-leave-no-trace.md). Nobody has tried to refute that.
+**Why no rule is exact.** Take a folder that has never synced, and has a capture stamped in the future, on a boot that has ended.
+
+1. It was made before the delete, and a later copy of the folder sent it. The delete must win.
+2. It was made after the delete, and never sent. The capture must win.
+
+The restored store is the same in both. The folders differ only in their stamps, and a calendar that is fast by another amount makes those equal. The open's date was in the lost store and in the overwritten copy, and both are gone.
+The rule gets the second right, which needs no folder to be put back. `tests/faults/tablet/new_fast_folders_capture_beats_a_delete_after_a_lossy_restore.py` holds that. So this is one of the [calendars that leave no trace](open-calendars-that-leave-no-trace.md).
 
 **Test,** expected to fail: `tests/faults/tablet/restored_fast_folders_capture_undoes_a_delete_after_a_lossy_restore.py`.

@@ -1,8 +1,8 @@
-# Open: resends can undo a snapshot's own writes
+# Resends undid a snapshot's own writes
 
 **Found by** an independent test of the fixes for [resends](../resends.md). Release 0.3.0 fails both cases too.
 
-A snapshot serves before `restore --accept-loss`, and takes deletes or upserts. The resends then undo them, and a tablet that had applied a delete returns the record again.
+A snapshot serves before `restore --accept-loss`, and takes deletes or upserts. The resends then undid them, and a tablet that had applied a delete returned the record again.
 
 ## After a reboot, or on another machine
 
@@ -13,11 +13,19 @@ That passed this bug's script. But a true outage looks the same, so an ordinary 
 
 Two earlier forms failed too. Dating the outage from the clock's mark broke three tests, as slots may be younger than the mark. And keeping the outages in `unknown-time`, which a backup copies, put a backup's deletes over later captures.
 
-**A lead.** Times can't tell the two cases apart, but a tablet's witness names the last slot that it saw. An outage before a slot that both histories have is not the parting.
+**The witness is not enough,** as weighed on paper. A tablet keeps only its newest, which the snapshot lacks. That bounds the parting from above, and a snapshot's first writes mostly lie below the bound.
 
-**Tests.** `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py` is expected to fail. `true_outage_loses_a_resent_capture.py` and `outage_before_a_backup_undoes_a_resent_capture.py`, beside it, guard what a fix must keep.
+**Fix.** A slot is also the snapshot's own if its calendar's date is after every date that the lost history had shown the tablet, and before the restore.
+A region keeps the latest date of its slots, and a reply names that if it is ahead of the node's calendar. Every slot that both histories have came before the reply that confirmed a lost write. So no calendar, however wrong, makes one of those pass for the snapshot's own.
+A wrong calendar can only hide such a write, and the store's time then decides, as it did before.
 
-## An unanswered add of an earlier open, which is fixed
+Nodes of 0.4.0 don't keep or tell that date. Against their slots the bound by the restore still holds, so it takes a calendar that was fast by just enough to date a write between the last reply and the restore.
+
+**Tests.** `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py`. `true_outage_loses_a_resent_capture.py`, `outage_before_a_backup_undoes_a_resent_capture.py` and `fast_dated_delete_loses_a_resent_capture.py`, beside it, guard the other direction.
+
+**Cost.** One optional number in a region's state, a reply, a resend and the tablet's journal. Tablets of 0.4.0 keep the bug until they are upgraded.
+
+## An unanswered add of an earlier open
 
 **Cause.** [The fix for unanswered adds](unanswered-correction-undid-a-snapshots-delete.md) keeps in memory which of them were sent, and are older than the last reply. After a restart, such an add can't be told from one that followed the snapshot's delete, and must stay.
 

@@ -261,6 +261,7 @@ impl Layout for RegionState {
             acknowledged: old.acknowledged,
             fences: Fences { generations: old.generations, gaps: old.gaps, ..Fences::default() },
             lost_times: Default::default(),
+            latest_slot_ms: 0,
             verdicts: Verdicts::default(),
         }
     }

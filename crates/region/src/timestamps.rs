@@ -4,7 +4,7 @@
 //! that the cloud has logged, and loses to what the device has written offline since. A device with a
 //! backlog has such a time for each id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cellsync_protocol::split_capture_id;
@@ -69,15 +69,27 @@ pub struct Timestamps {
     /// A time that every later write to these ids gets at least, whatever the region remembers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     floor: Option<u64>,
+    /// The enrolled devices that get no more than the floor, and that the region had yet to hear of.
+    /// They must learn that it was used.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    enrolled_at_floor: BTreeSet<String>,
 }
 
 impl Timestamps {
-    fn new(read: &KnownTimes, time: impl Fn(KnownTime, &str) -> u64) -> Timestamps {
+    fn new(
+        read: &KnownTimes,
+        state: &RegionState,
+        time: impl Fn(KnownTime, &str) -> u64,
+    ) -> Timestamps {
+        let at_floor = read.iter().filter(|(device, known)| {
+            known.floor > 0 && known.elsewhere > 0 && !state.devices.contains_key(*device)
+        });
         let times = read.iter().map(|(device, &known)| (device.clone(), time(known, device)));
         Timestamps {
             by_device: Arc::new(times.filter(|&(_, time)| time > 0).collect()),
             kept: Arc::default(),
             floor: read.values().map(|known| known.floor).filter(|&floor| floor > 0).min(),
+            enrolled_at_floor: at_floor.map(|(device, _)| device.clone()).collect(),
         }
     }
 
@@ -87,7 +99,7 @@ impl Timestamps {
         state: &RegionState,
         writes: &[(String, bool)],
     ) -> Timestamps {
-        let all = Timestamps::new(read, |known, device| known.of_delete(device, state));
+        let all = Timestamps::new(read, state, |known, device| known.of_delete(device, state));
         let higher = writes.iter().filter_map(|(id, is_record)| {
             let (device, _) = split_capture_id(id)?;
             let ahead = state.backlog(device).and_then(|backlog| backlog.time_ahead(id));
@@ -109,7 +121,7 @@ impl Timestamps {
         let names = state.devices.keys().cloned();
         let mut all = KnownTimes::from_iter(names.map(|name| (name, KnownTime::default())));
         all.extend(read.clone());
-        Timestamps::new(&all, |known, device| match sweep {
+        Timestamps::new(&all, state, |known, device| match sweep {
             _ if !knows_backlogs => state.highest_time(device).max(known.highest()),
             Sweep::Records => known.of_record(device, state),
             Sweep::Deletes => known.of_delete(device, state),
@@ -135,8 +147,9 @@ impl Timestamps {
         &self.kept
     }
 
-    pub(super) fn floor(&self) -> u64 {
-        self.floor.unwrap_or(0)
+    /// Whether a region has to note one of [its times](Self::times), even for a device that is new there.
+    pub(super) fn is_notable(&self, device: &str, time: u64) -> bool {
+        time > self.floor.unwrap_or(0) || self.enrolled_at_floor.contains(device)
     }
 
     /// Whether every id has [`Timestamp::NONE`].

@@ -128,8 +128,8 @@ impl<T: Tablet> Syncer<T> {
         if *queue.destination() != backlog.destination || !queue.has_final_writes() {
             return None;
         }
-        // An error will come again in its turn.
-        let next = self.read_batch(uploads, queue, goal, budget).await.ok()??;
+        // An error will come again in its turn. The stream's first upload has shown the witnesses.
+        let next = self.read_batch(uploads, queue, Vec::new(), goal, budget).await.ok()??;
         fits(budget, backlog.unanswered.iter().chain([&next])).then_some(next)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{Question, Resent, SeqSet, UploadHead, WriteId, seal};
+use cellsync_protocol::v2::{Question, Resent, SeqSet, UploadHead, Witness, WriteId, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId};
 
 use crate::inquiry::Inquiry;
@@ -104,6 +104,7 @@ pub struct BatchPlan {
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
+    pub witnesses: Vec<Witness>,
     /// About how long it is.
     pub bytes: usize,
     pub frame_bytes: usize,
@@ -135,6 +136,7 @@ impl BatchPlan {
             asks_mode: Some(true),
             time_floor: Some(self.time_floor),
             announced: self.announced.iter().map(announce).collect(),
+            witnesses: self.witnesses.clone(),
             ..UploadHead::default()
         };
         let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));
@@ -160,11 +162,7 @@ impl BatchPlan {
                     if !frames.is_empty() && questions + frames.len() + sealed.len() > max_bytes {
                         break 'full;
                     }
-                    let resent = tablet.resent(&frame);
-                    let [was_shared, were_shared] = [&resent, &head.resent]
-                        .map(|it| it.as_ref().is_some_and(|it| it.were_shared));
-                    let has_other_mode = !frames.is_empty() && was_shared != were_shared;
-                    if has_other_mode || resent.is_some_and(|it| !tell(&mut head, it)) {
+                    if tablet.resent(&frame).is_some_and(|it| !tell(&mut head, it)) {
                         is_full = true;
                         break 'full;
                     }
@@ -197,7 +195,8 @@ pub fn question_bytes(question: &Question) -> usize {
 /// Adds what is known of another frame's writes, unless the head tells of another restore.
 fn tell(head: &mut UploadHead, resent: Resent) -> bool {
     let told = head.resent.get_or_insert(Resent { held: Vec::new(), ..resent });
-    if (told.version, told.store_ms) != (resent.version, resent.store_ms) {
+    let loss = |it: &Resent| (it.version, it.store_ms, it.calendar_ms);
+    if loss(told) != loss(&resent) {
         return false;
     }
     told.time = told.time.max(resent.time);

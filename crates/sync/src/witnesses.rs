@@ -3,11 +3,13 @@
 //! A device keeps one for each region that it has had, and a request must not grow with its past.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use cellsync_protocol::v2::Witness;
 
+use crate::batch::Destination;
 use crate::budget::Budget;
-use crate::{Syncer, Tablet};
+use crate::{Region, Syncer, Tablet};
 
 /// The most in a request, which take up to 1.5 KB, and the most if its bytes are counted.
 const MOST_WITNESSES: usize = 8;
@@ -16,8 +18,24 @@ const MOST_ON_A_BUDGET: usize = 3;
 impl<T: Tablet> Syncer<T> {
     /// Those for a survey, which rests on the regions that the device has added to.
     pub(crate) fn witnesses(&self) -> Vec<Witness> {
-        let homes = BTreeSet::from_iter(self.tablet.streams().into_iter().filter_map(|it| it.home));
+        let homes = self.homes();
         self.witnesses_for(|region| homes.contains(region), &Budget::default())
+    }
+
+    /// Those for an upload, so that a store which lacks the device's writes doesn't answer it. The
+    /// device would take that reply for the lost history's last.
+    pub(crate) fn witnesses_of_writes(&self, to: &Destination, budget: &Budget) -> Vec<Witness> {
+        let mut homes = self.homes();
+        homes.extend(self.tablet.regions().all.first().map(|first| first.name().clone()));
+        let rests_on =
+            |region: &str| to.as_deref().map_or(homes.contains(region), |it| it == region);
+        let mut witnesses = self.witnesses_for(rests_on, budget);
+        witnesses.retain(|it| homes.contains(&*it.region));
+        witnesses
+    }
+
+    fn homes(&self) -> BTreeSet<Arc<str>> {
+        self.tablet.streams().into_iter().filter_map(|it| it.home).collect()
     }
 
     /// The one that has seen most of the control log, those of the regions that the request

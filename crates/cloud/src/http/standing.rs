@@ -15,8 +15,6 @@ use crate::node::Cloud;
 
 /// Upgrading the last node takes an operator some time.
 const UPGRADE_RETRY_S: u32 = 30;
-/// A calendar that is this close to the store's time tells a device nothing more.
-const CLOCKS_AGREE_MS: u64 = 500;
 /// A survey must fit a small budget, so it has witnesses only of the former regions that were written last.
 const MAX_FORMER_WITNESSES: usize = 8;
 
@@ -46,11 +44,12 @@ pub(super) async fn check_witnesses(cloud: &Cloud, witnesses: &[Witness]) -> Ans
 }
 
 /// The standing of a reply that rests on some regions. Each comes with the end of its log and the
-/// highest time of the device's own writes there.
+/// highest time of the device's own writes there. None has a slot dated after `latest_slot_ms`.
 pub(super) fn standing<'a>(
     cloud: &Cloud,
     access: &Access,
     regions: impl Iterator<Item = (&'a str, LogPosition, u64)>,
+    latest_slot_ms: u64,
 ) -> Answer<Standing> {
     let gone_back = || ApiError::unavailable("the store has lost the end of a log");
     let (history, device) = (access.control().history().ok_or_else(gone_back)?, access.enrolment());
@@ -64,9 +63,11 @@ pub(super) fn standing<'a>(
         highest_time: 0,
         time_floor: history.time_floor_of(&access.device),
         store_ms,
-        node_ms: (node_ms.abs_diff(store_ms) > CLOCKS_AGREE_MS).then_some(node_ms),
+        node_ms: (node_ms.abs_diff(store_ms) > Standing::CLOCKS_AGREE_MS).then_some(node_ms),
+        latest_slot_ms: None,
         drop_first: access.control().drops_first(&access.device),
     };
+    standing.latest_slot_ms = Some(latest_slot_ms).filter(|&ms| ms > standing.calendar_ms());
     let mut regions = Vec::from_iter(regions);
     standing.highest_time = regions.iter().map(|&(.., time)| time).max().unwrap_or(0);
     let most = device.regions.len() + MAX_FORMER_WITNESSES;

@@ -82,4 +82,18 @@ pub struct Standing {
     /// The node's calendar, if that is far from the store's time. It may outvote either other clock.
     #[n(8)]
     pub node_ms: Option<u64>,
+    /// The latest date of any slot in the regions of `witnesses`, if a calendar has run ahead of this node's.
+    #[n(9)]
+    pub latest_slot_ms: Option<u64>,
+}
+
+impl Standing {
+    /// A calendar that is this close to the store's time tells a device nothing more.
+    pub const CLOCKS_AGREE_MS: u64 = 500;
+
+    /// The node's calendar, or later. No slot that the reply rests on has a later date.
+    pub fn calendar_ms(&self) -> u64 {
+        let agreed = self.store_ms.saturating_add(Self::CLOCKS_AGREE_MS);
+        self.latest_slot_ms.or(self.node_ms).unwrap_or(agreed)
+    }
 }

@@ -301,6 +301,21 @@ async fn a_write_that_two_restores_lose_gets_only_the_patches_that_followed_its_
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unsent_correction_beats_a_delete_from_between_two_lossy_restores() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100]);
+    tablet.sync().await;
+    correct(&tablet, 100, 200);
+    let first = site.store.fork();
+    lose_store(&mut site, first).await;
+    site.delete(&["t/100"]).await;
+    let second = site.store.fork();
+    lose_store(&mut site, second).await;
+    assert_eq!((tablet.sync().await.overruled_writes, own(&tablet)), (0, set([200])));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_loss_repeats_a_snapshots_write_over_no_later_write() {
     for snapshot_deletes in [true, false] {
         let mut site = Site::new("share").await;
@@ -421,87 +436,21 @@ async fn is_held_though_said_to_be_shared(
     version: Option<u64>,
 ) -> bool {
     let claim = v2::Resent { time: u64::MAX, version, were_shared: true, ..Default::default() };
-    tell_of_resends(tablet, Some(claim));
+    tell_of_resends(tablet, claim);
     tablet.add([101]);
     tablet.sync().await;
     promote(site, &["t/101"]).await == 1
 }
 
-/// Has the tablet say no more of its resends than one of 0.3.0 does.
-fn upload_as_0_3(tablet: &Tablet) {
-    tell_of_resends(tablet, None);
-}
-
-fn tell_of_resends(tablet: &Tablet, resent: Option<v2::Resent>) {
+fn tell_of_resends(tablet: &Tablet, resent: v2::Resent) {
     tablet.link.intercept(move |request| {
         if request.uri().path().ends_with("/upload") {
             let (head, frames) = request.body().split_at(sealed_len(request.body()).unwrap());
-            let head = v2::UploadHead { resent: resent.clone(), ..v2::open(head).unwrap() };
+            let head = v2::UploadHead { resent: Some(resent.clone()), ..v2::open(head).unwrap() };
             *request.body_mut() = [&v2::seal(&head), frames].concat().into();
         }
         Delivery::Passes
     });
-}
-
-/// This and the next two are known issues: see journal/bugs/open-old-tablets-resends.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the snapshot's delete is undone")]
-async fn a_resend_of_0_3_undoes_no_write_of_a_snapshot() {
-    let mut site = Site::new("share").await;
-    let tablet = site.tablet().await;
-    upload_as_0_3(&tablet);
-    let snapshot = site.store.fork();
-    tablet.add([100]);
-    tablet.sync().await;
-    site.go_back_to(snapshot).await;
-    tokio::time::advance(5 * MINUTE).await;
-    site.delete(&["t/100"]).await;
-    accept_loss(&site).await;
-    tablet.sync().await;
-    assert_eq!(own(&tablet), set([]), "the snapshot's delete is undone");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has the backup's mode")]
-async fn a_held_capture_of_0_3_is_held_again() {
-    let mut site = Site::new("share").await;
-    let tablet = site.tablet().await;
-    upload_as_0_3(&tablet);
-    let backup = site.store.fork();
-    site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
-    tablet.add([100]);
-    tablet.sync().await;
-    lose_store(&mut site, backup).await;
-    tablet.sync().await;
-    assert_eq!(promote(&site, &["t/100"]).await, 1, "it has the backup's mode");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the patch is undone")]
-async fn a_resend_of_0_3_undoes_no_patch() {
-    assert_eq!(patch_over_a_correction_of_0_3(true).await, set([300]), "the patch is undone");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_patch_leaves_an_unsent_correction_of_0_3() {
-    assert_eq!(patch_over_a_correction_of_0_3(false).await, set([200]));
-}
-
-async fn patch_over_a_correction_of_0_3(was_sent: bool) -> BTreeSet<u64> {
-    let mut site = Site::new("share").await;
-    let tablet = site.tablet().await;
-    upload_as_0_3(&tablet);
-    tablet.add([100]);
-    tablet.sync().await;
-    let backup = site.store.fork();
-    correct(&tablet, 100, 200);
-    if was_sent {
-        tablet.sync().await;
-    }
-    lose_store(&mut site, backup).await;
-    patch(&site, "t/100", 300).await;
-    tablet.sync().await;
-    own(&tablet)
 }
 
 #[tokio::test(start_paused = true)]

@@ -36,6 +36,8 @@ Of those, 16 are the product's: [the snapshot's reply misleads the tablet](bugs/
 
 Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/open-versions-ahead-of-a-lossy-restore.md). The model now waits between restores.
 
+With the fixes for the last reply, seeds 221 and 226 differ in no key. Seed 143 differs in two, with or without them. Both have a patch that was repeated behind a resend, which a whole restore now keeps and the model drops.
+
 ## The 174 keys
 
 Stricter models were counted on the same answers.

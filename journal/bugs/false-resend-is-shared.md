@@ -8,6 +8,7 @@
 
 **Fix.** A tablet's word may hold a capture, and never shares one. The cloud ignores `were_shared`, and no longer keeps the version at which a region last shared.
 Tablets no longer send it, nor note which adds were shared. A node of 0.4.0 then gives their resends the present mode too.
+An upload still doesn't mix held resends with others. Without that, the feed had the held ones first.
 
 **What failed.** The cloud first believed the claim for any version before the change to `hold`, and then only if the region had shared since the last lossy restore. That narrowed the hole, and left it.
 It was kept because closing it takes the lost captures out of other tablets' searches. But one promotion mends that, while a forged share reaches every tablet of the region.

@@ -192,11 +192,15 @@ pub fn question_bytes(question: &Question) -> usize {
     BARE_QUESTION_BYTES + question.home.as_ref().map_or(0, String::len)
 }
 
-/// Adds what is known of another frame's writes, unless the head tells of another restore.
+/// Adds what is known of another frame's writes, unless the head tells of another restore or mode.
+/// The cloud logs an upload's held adds first, so mixing them would reorder the feed.
 fn tell(head: &mut UploadHead, resent: Resent) -> bool {
-    let told = head.resent.get_or_insert(Resent { held: Vec::new(), ..resent });
-    let loss = |it: &Resent| (it.version, it.store_ms, it.calendar_ms);
-    if loss(told) != loss(&resent) {
+    let Some(told) = &mut head.resent else {
+        head.resent = Some(resent);
+        return true;
+    };
+    let kind = |it: &Resent| (it.version, it.store_ms, it.calendar_ms, it.held.is_empty());
+    if kind(told) != kind(&resent) {
         return false;
     }
     told.time = told.time.max(resent.time);

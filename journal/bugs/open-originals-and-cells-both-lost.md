@@ -7,4 +7,4 @@
 **Why no fix was made.** The only version that the cloud could still make is an empty one. That would have each tablet drop confirmed records, of which it may hold the last copy, for a loss that a backup can mend.
 Sending deletes apart from versions would need another protocol, which no released tablet speaks. So the region stops, names the object to put back, and goes on logging tablets' writes.
 
-**Tests.** `a_tablets_delete_is_published_though_two_blobs_that_stand_in_for_each_other_are_lost` is expected to fail. `a_delete_that_is_logged_while_all_blobs_are_lost_is_published_once_they_are_back` shows that the delete is only delayed.
+**Tests.** `a_region_that_has_lost_every_blob_stops_and_publishes_a_delete_after_a_repair` requires a loud stop, which [`verify --repair-from`](../repair-from-a-backup.md) ends. `a_delete_that_is_logged_while_all_blobs_are_lost_is_published_once_they_are_back` shows that the delete is only delayed.

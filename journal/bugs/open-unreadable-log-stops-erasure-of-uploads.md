@@ -10,4 +10,6 @@
 
 **What is left.** Passing over a region that has tablets would erase captures that putting the slot back would otherwise recover. An object doesn't say whose uploads it has.
 
-**Test.** `the_unreadable_log_of_a_region_with_tablets_stops_no_erasure_of_other_uploads` is expected to fail.
+So erasure waits, `verify` names the slot, and [`verify --repair-from`](../repair-from-a-backup.md) ends the wait.
+
+**Test.** `uploads_are_erased_once_the_unreadable_log_of_a_region_with_tablets_is_repaired`.

@@ -22,7 +22,6 @@ import os
 import random
 import shutil
 import sys
-import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
@@ -171,7 +170,7 @@ class History:
         self.unusual: dict[str, str] = {}
         self.seen: dict[str, dict[str, Value]] = {name: {} for name in REGION_OF}
         self.seen_deleted: set[tuple[str, int]] = set()
-        self.is_closed, self.restored_at = False, 0.0
+        self.is_closed = False
         self.trace: list[tuple[str | None, str]] = []
         self.node = node_on(rig, self.store.path)
         for region, mode in (("shares", "share"), ("holds", "hold")):
@@ -298,8 +297,6 @@ class History:
 
     def restore(self, name: str, is_lost: bool = False) -> None:
         close(self.node)
-        # A known bug: two restores within a second put the versions ahead of the calendar.
-        time.sleep(max(0, self.restored_at + 1.2 - time.monotonic()))
         old, new = (
             (self.replaced, self.store) if self.replaced else (self.store, self.copy_of(name))
         )
@@ -315,7 +312,7 @@ class History:
         else:
             self.seen_deleted.clear()
             self.seen = {name: {} for name in REGION_OF}
-        self.replaced, self.restored_at = None, time.monotonic()
+        self.replaced = None
         self.start_on(new)
         self.check()
 

@@ -82,6 +82,12 @@ pub fn is_scratch_file(name: &str) -> bool {
     name.len() == 16 && name.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
+/// The last slot of its log that a `region` has published, for a caller who has no [`Publisher`].
+pub async fn published_slot(context: Arc<Context>, region: String) -> Result<u64> {
+    let chain = Log::<Snapshot>::new(context, Path::from_iter([FOLDER, &region, "editions"]));
+    Ok(chain.refresh().await?.state.slot)
+}
+
 /// One for each node.
 pub struct Publisher {
     shared: Arc<Shared>,

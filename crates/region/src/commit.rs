@@ -13,7 +13,8 @@ use cellsync_admin::{Action, RegionSettings};
 use cellsync_protocol::v2::ROUND_INTERVAL;
 use cellsync_store::context::stopped;
 use cellsync_store::log::{ATTEMPTS, Body, State};
-use cellsync_store::{Result, catch_panic};
+use cellsync_store::{Error, Result, catch_panic};
+use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,6 +42,9 @@ pub struct Outcome {
     pub head: Head,
 }
 
+/// Reads the last slot that a region has published.
+type PublishedSlot = Arc<dyn Fn() -> BoxFuture<'static, Result<u64>> + Send + Sync>;
+
 /// The writes that wait. Their callers hold the memory budget that bounds it.
 #[derive(Default)]
 pub(super) struct Queue {
@@ -50,6 +54,8 @@ pub(super) struct Queue {
     /// What is logged ahead of an upload that turns out to make a deleted region again.
     /// With whether they may end the holding of captures.
     first_settings: Option<(RegionSettings, bool)>,
+    /// There is none once the log's end has been compared with that.
+    published_slot: Option<PublishedSlot>,
 }
 
 impl Queue {
@@ -101,6 +107,35 @@ impl Region {
         self.queue.lock().first_settings = Some((settings, is_assigned));
     }
 
+    /// Has this node's next commit [compare](Self::check_end) the log's end with the `published_slot`.
+    pub fn guard_end(
+        &self,
+        published_slot: impl Fn() -> BoxFuture<'static, Result<u64>> + Send + Sync + 'static,
+    ) {
+        self.queue.lock().published_slot = Some(Arc::new(published_slot));
+    }
+
+    /// Fails if the log has lost slots that are published. A slot that took the number of one would
+    /// pass for published, and hide the loss. Once a node has seen the end, it notices a loss by itself.
+    pub async fn check_end(&self) -> Result<()> {
+        let Some(published_slot) = self.queue.lock().published_slot.clone() else { return Ok(()) };
+        // In this order, so that no later write is published in between.
+        let published = match published_slot().await {
+            Err(Error::Damaged(_)) => 0,
+            published => published?,
+        };
+        if published > self.seen().await?.slot {
+            let (name, logged) = (self.folder.filename().unwrap_or(""), self.head().await?.slot);
+            if published > logged {
+                return Err(Error::Damaged(format!(
+                    "{name} has published slot {published}, but its log ends at {logged}"
+                )));
+            }
+        }
+        self.queue.lock().published_slot = None;
+        Ok(())
+    }
+
     /// Logs that a request is refused, and says so, unless it has taken effect.
     pub async fn refuse(self: &Arc<Self>, ticket: Ticket) -> Result<bool> {
         Ok(self.submit(Write::Refuse(ticket)).await?.version.is_none())
@@ -108,6 +143,7 @@ impl Region {
 
     /// Makes every commit that has chosen its slot, on any node, land now or decide again.
     pub async fn overtake_commits(&self) -> Result<()> {
+        Box::pin(self.check_end()).await?;
         let head = self.head().await?;
         let (entry, body, _) = self.plan(&head, &[&Write::Pad]).await;
         // If another writer takes the slot, that does as well.
@@ -178,6 +214,7 @@ impl Region {
         group: &mut Vec<Waiting>,
         mut guess: Option<Head>,
     ) -> Result<(Head, Vec<Result<Option<u64>>>)> {
+        Box::pin(self.check_end()).await?;
         for _ in 0..ATTEMPTS {
             let fresh = guess.is_none();
             let head = match guess.take() {

@@ -1,9 +1,8 @@
 """The back office deletes an id, a tablet applies that, and a snapshot is taken. The store is lost,
 and an older backup is restored with `--accept-loss`. The tablet captures that key anew, and syncs.
 
-Then the snapshot turns up, and is restored with `--lost-store`. It has never served. But its delete
-counts as later than all that is carried over, so it ends the confirmed capture. Nothing reports
-that.
+Then the snapshot turns up, and is restored with `--lost-store`. It has never served. In 0.4.0 its
+delete counted as later than all that is carried over, so it ended the confirmed capture.
 
 Right: a write beats every write that its writer knew of, and "an atomic snapshot will do" for a
 backup. With CONTROL=1 the newer copy is made by `backup`.

@@ -1,8 +1,8 @@
 """The back office deletes a record. A snapshot from before that serves, takes an upsert of the id,
-and is restored with `--lost-store`. That restore leaves the delete out, as the upsert follows it.
+and is restored with `--lost-store`. In 0.4.0 that left the delete out, as the upsert follows it.
 
 A second `restore --lost-store`, of a backup from before the delete, loses the upsert as it should.
-But it finds no delete to carry over, so the deleted record is back, also on a tablet that has
+It then found no delete to carry over, so the deleted record was back, also on a tablet that has
 applied the delete. No restore has accepted any loss.
 
 Right: promise 3 holds across restores with `--lost-store`. CONTROL=1 leaves the upsert out.

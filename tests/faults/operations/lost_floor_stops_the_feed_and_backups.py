@@ -1,11 +1,11 @@
 """A log that has lost its newest floor fails its feed, its promotions and every update of a backup.
 
-Readers fall back to the floor before, and so look for slots that were collected. `verify` names
-such a slot, which no backup has, and not the floor. The update is refused. The node's clocks are
-stepped on by half a day at a time (libfaketime).
+Readers fall back to the floor before, and so look for slots that were collected. A log that has
+lost its first slots looks the same. The node's clocks are stepped on by half a day at a time
+(libfaketime).
 
-Right: one lost floor stops nothing (the changelog), and an update goes on past it
-(docs/operations.md). CONTROL=1 loses nothing.
+Right: `verify` fails, and after `verify --repair-from` all three work, with no restart. CONTROL=1
+loses nothing.
 """
 
 import os
@@ -44,6 +44,10 @@ def main(rig, _):
     if not os.environ.get("CONTROL"):
         max(floors[0].parent.iterdir()).unlink()
     node.start()
+    if not os.environ.get("CONTROL"):
+        assert status_of(lambda: node.feed("r")) == 500
+        assert attempt(rig, "verify", "--store", store)[0]
+    print("repair:", attempt(rig, "verify", "--store", store, "--repair-from", backup)[1])
     fed = status_of(lambda: node.feed("r"))
     promoted = status_of(lambda: node.call("POST", "/v1/regions/r/promote", {"ids": ids}))
     updated, why = attempt(rig, "backup", "--store", store, backup)

@@ -1,6 +1,6 @@
-"""Two restores with `--lost-store` come within a second, and the second puts the versions 70
-minutes ahead of the calendar. If the store is lost in that time, `restore --accept-loss` of an
-earlier backup lands below them. A tablet that had synced gets no more changes, deletes included.
+"""Two restores with `--lost-store` come within a second. In 0.4.0 the second put the versions 70
+minutes ahead of the calendar. If the store was lost in that time, `restore --accept-loss` of an
+earlier backup landed below them. A tablet that had synced got no more changes, deletes included.
 
 The first restore runs under a calendar that is 30 s fast, so that the script doesn't depend on the
 machine's speed. Needs faketime.

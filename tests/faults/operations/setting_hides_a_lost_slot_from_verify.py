@@ -1,8 +1,8 @@
 """A region's log loses its newest slot, a published delete, and `verify` names the loss. A node
-with an empty cache then gives that slot's number to a change of the region's settings.
+with an empty cache is then asked to change the region's settings.
 
-`verify` now says "sound", as it compares only the numbers of the published slot and the log's last.
-A later `restore --lost-store` finds no delete to carry over, and the record is back with no
+In 0.4.0 that took the slot's number, and `verify` said "sound".
+A later `restore --lost-store` found no delete to carry over, and the record was back with no
 warning, also on a tablet that has applied the delete.
 
 Right: the setting is refused or `verify` still fails, and no restore that claims to lose nothing

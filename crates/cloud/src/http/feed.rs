@@ -155,7 +155,6 @@ pub(super) async fn promote(
         let Promotion { version, promoted, skipped } = match earlier {
             Some(done) => served.replay.promotion_in(done.slot, done.version, ids).await?,
             None => {
-                Box::pin(served.check_end(&region)).await?;
                 served.note_skipped_rollbacks(0).await?;
                 let (count, write) =
                     (ids.len(), Box::pin(served.replay.promote(ticket, ids, choice, &served)));

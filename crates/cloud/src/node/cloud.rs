@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use cellsync_admin::RegionSettings;
 use cellsync_protocol::{Collection, Digest};
+use cellsync_publisher::published_slot;
 use cellsync_region::{Head, Region, Write, uploads};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
@@ -113,7 +114,12 @@ impl Cloud {
 
     /// A region's log, whether or not the region exists.
     pub fn region(&self, name: &str) -> Arc<Region> {
-        let new = || Arc::new(Region::new(self.context.clone(), name));
+        let new = || {
+            let (context, owned) = (self.context.clone(), name.to_owned());
+            let region = Region::new(context.clone(), name);
+            region.guard_end(move || Box::pin(published_slot(context.clone(), owned.clone())));
+            Arc::new(region)
+        };
         self.logs.lock().entry(name.into()).or_insert_with(new).clone()
     }
 

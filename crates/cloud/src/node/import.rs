@@ -205,7 +205,6 @@ impl Cloud {
             let times = self
                 .highest_times(&control, control.devices.keys().chain(&names), Some(region))
                 .await?;
-            Box::pin(served.check_end(region)).await?;
             let write = Write::Import {
                 times,
                 knows_backlogs: self.cluster.is_of_one_release(),

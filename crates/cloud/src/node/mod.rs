@@ -136,11 +136,19 @@ impl Node {
         lost: Arc<dyn ObjectStore>,
         restore: Restore,
     ) -> Result<Restored> {
+        self.cloud.restore_without_key(restore, Some(&self.view_of(lost).await?)).await
+    }
+
+    /// Does to this node's store what [`StoreAt::repair_from`](crate::StoreAt::repair_from) does.
+    pub async fn repair_from(&self, backup: Arc<dyn ObjectStore>) -> Result<()> {
+        self.cloud.repair_from(&self.view_of(backup).await?).await
+    }
+
+    async fn view_of(&self, other: Arc<dyn ObjectStore>) -> Result<Cloud> {
         let Context { host, tuning, .. } = &*self.cloud.context;
-        let context = Context::new("lost", host.clone(), lost, tuning.clone());
-        let lost = Cloud::alone(context, self.cloud.cache.with_file_name("lost"));
-        lost.read_clock().await?;
-        self.cloud.restore_without_key(restore, Some(&lost)).await
+        let context = Context::new("lost", host.clone(), other, tuning.clone());
+        let view = Cloud::alone(context, self.cloud.cache.with_file_name("lost"));
+        view.read_clock().await.map(|()| view)
     }
 
     /// Stops every task and request of the node where it stands, as a crash would.

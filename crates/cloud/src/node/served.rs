@@ -1,8 +1,6 @@
 //! A region as a node serves it: its log, and the publication that follows behind.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cellsync_protocol::Digest;
@@ -33,8 +31,6 @@ pub(crate) struct Served {
     /// The publishing that is under way. Callers wait for it together, and may give up.
     job: Mutex<Option<Job>>,
     pub(super) backlog: Backlog,
-    /// Whether this node has compared the log's end with what is published.
-    is_end_checked: AtomicBool,
 }
 
 impl Served {
@@ -44,6 +40,13 @@ impl Served {
         name: &str,
         region: Arc<Region>,
     ) -> Served {
+        let publication = vectors.publisher.region(name);
+        let seen = publication.clone();
+        // Its newest edition is mostly in memory.
+        region.guard_end(move || {
+            let seen = seen.clone();
+            async move { Ok(seen.published(0).await?.slot) }.boxed()
+        });
         let replay = Replay {
             region,
             collection: vectors.collection.clone(),
@@ -54,9 +57,8 @@ impl Served {
             context,
             part_notes: Path::from_iter(["regions", name, "parts"]),
             replay,
-            publication: vectors.publisher.region(name),
+            publication,
             job: Mutex::default(),
-            is_end_checked: AtomicBool::new(false),
         }
     }
 
@@ -90,27 +92,9 @@ impl Served {
         self.reach(Goal::Version(version)).await
     }
 
-    /// Fails if the log has lost slots that are published. A write that took the number of one would
-    /// pass for published too. Once a node has seen the log's end, it notices a loss by itself.
-    pub async fn check_end(&self, region: &str) -> Result<()> {
-        if self.is_end_checked.load(Relaxed) {
-            return Ok(());
-        }
-        // In this order, so that no later write is published in between.
-        let published = match self.publication.published(0).await {
-            Err(Error::Damaged(_)) => 0,
-            published => published?.slot,
-        };
-        if published > self.log().seen().await?.slot {
-            let logged = self.log().head().await?.slot;
-            if published > logged {
-                return Err(Error::Damaged(format!(
-                    "{region} has published slot {published}, but its log ends at {logged}"
-                )));
-            }
-        }
-        self.is_end_checked.store(true, Relaxed);
-        Ok(())
+    /// See [`Region::check_end`].
+    pub async fn check_end(&self, _region: &str) -> Result<()> {
+        self.log().check_end().await
     }
 
     /// Fails while damage keeps the region's confirmed writes from being published.

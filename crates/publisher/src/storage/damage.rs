@@ -184,7 +184,7 @@ impl Tree {
 
     /// [`Tree::rewrite`] for a tree that gives no key a second value, and whose `live` keys are known.
     /// What can't be read stays where it is, under the copy, whose tombstones still apply to it.
-    /// The blobs of such blocks are returned too.
+    /// The blobs of such blocks and indexes are returned too.
     pub async fn rewritten_around_damage(
         &self,
         writer: &mut BlobWriter,
@@ -193,8 +193,10 @@ impl Tree {
         let (blobs, mut unreadable) = (writer.blobs().clone(), BTreeSet::new());
         let [mut runs, readable] = self.split_by_reading(writer).await?;
         for run in &runs {
-            let blocks = unless_damaged(run.blocks(&blobs).await)?.unwrap_or_default();
-            unreadable.extend(blocks.iter().map(|block| block.extent.blob));
+            match unless_damaged(run.blocks(&blobs).await)? {
+                Some(blocks) => unreadable.extend(blocks.iter().map(|block| block.extent.blob)),
+                None => _ = unreadable.insert(run.index.blob),
+            }
         }
         let mut scan = self.with_runs(readable).scan(0, blobs.tuning.blob_bytes);
         let mut copy = RunWriter::default();

@@ -1,8 +1,10 @@
-//! Taking from the lost store the objects that a backup has damaged, or has lost.
+//! Taking the objects that a store has damaged or lost from another copy: a backup's from the lost
+//! store, or the live store's from a backup.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use cellsync_store::log::Floor;
 use cellsync_store::{leading_number, numbered, stored};
 use object_store::path::Path;
 
@@ -17,11 +19,10 @@ impl Cloud {
         if Box::pin(self.verify()).await?.faults.is_empty() {
             return Ok(Vec::new());
         }
-        let (store, mut doubtful) = (&self.context.store, BTreeMap::new());
+        let (store, mut doubtful) = (&self.context.store, BTreeSet::new());
         for folder in FOLDERS.map(Path::from) {
-            let own =
-                BTreeSet::from_iter(store.list(&folder).await?.into_iter().map(|it| it.location));
-            for path in lost.context.store.list(&folder).await?.into_iter().map(|it| it.location) {
+            let own = self.paths_in(&folder).await?;
+            for path in lost.paths_in(&folder).await? {
                 let is_wanted = own.contains(&path)
                     || has_unique_name(&path)
                     || is_hole(&path, &own)
@@ -33,16 +34,59 @@ impl Cloud {
                 let digest = |bytes: &Bytes| stored::digest(&path, bytes).ok();
                 match store.get(&path).await? {
                     Some(ours) if ours == theirs => {}
-                    Some(ours) if digest(&ours) == digest(&theirs) => {
-                        doubtful.insert(path, theirs);
-                    }
+                    Some(ours) if digest(&ours) == digest(&theirs) => _ = doubtful.insert(path),
                     Some(ours) if digest(&ours).is_some() => {}
                     _ => store.put(&path, theirs).await?,
                 }
             }
         }
         self.take_published_slots(lost).await?;
-        self.replace_blamed(doubtful).await
+        self.replace_blamed(lost, doubtful).await
+    }
+
+    /// Mends a store that may be in use. As the `backup` has what was erased since, it takes only
+    /// what `verify` blames, and what a log lacks from its floor on.
+    pub async fn repair_from(&self, backup: &Cloud) -> Result<()> {
+        self.check_is_other_store_of_this_cloud(backup).await?;
+        let restored = async |cloud: &Cloud| {
+            let tip = unless_damaged(cloud.control.refresh().await)?;
+            Result::Ok(tip.map(|tip| tip.state.restored_version()))
+        };
+        if restored(self).await?.zip(restored(backup).await?).is_some_and(|(own, it)| own != it) {
+            let refusal = "one of the two stores has been restored since the backup was made, so \
+                           their slots may differ: give a newer backup, or restore this one";
+            return Err(Error::Conflict(refusal.into()));
+        }
+        if Box::pin(self.verify()).await?.faults.is_empty() {
+            return Ok(());
+        }
+        let mut copies = BTreeSet::new();
+        for folder in FOLDERS.map(Path::from) {
+            let own = self.paths_in(&folder).await?;
+            for path in backup.paths_in(&folder).await? {
+                // A log's floors are listed before its slots.
+                if !own.contains(&path)
+                    && (backup.is_start_of_log(&path, &own).await?
+                        || is_hole(&path, &own) && self.is_uncollected(&path).await?)
+                {
+                    self.context.store.copy_from(&backup.context.store, [path.clone()]).await?;
+                }
+                copies.insert(path);
+            }
+        }
+        self.take_published_slots(backup).await?;
+        self.replace_blamed(backup, copies).await.map(drop)
+    }
+
+    async fn is_uncollected(&self, slot: &Path) -> Result<bool> {
+        let Some((log, _)) = slot.as_ref().rsplit_once("/slots/") else { return Ok(false) };
+        let floor =
+            unless_damaged(Floor::new(self.context.store.clone(), &log.into()).read().await)?;
+        Ok(floor.is_some_and(|floor| leading_number(slot) >= Some(floor)))
+    }
+
+    async fn paths_in(&self, folder: &Path) -> Result<BTreeSet<Path>> {
+        Ok(self.context.store.list(folder).await?.into_iter().map(|it| it.location).collect())
     }
 
     /// Whether `path` is a checkpoint of one of the `other` store's slots, or a floor that keeps them all.
@@ -78,15 +122,22 @@ impl Cloud {
     }
 
     /// Blobs and the bodies of slots don't show by themselves which of two copies is the damaged one.
-    /// So one is replaced only if `verify` blames it, and doesn't blame the lost store's in its place.
-    async fn replace_blamed(&self, mut doubtful: BTreeMap<Path, Bytes>) -> Result<Vec<String>> {
+    /// So one is replaced only if `verify` blames it, and doesn't blame the `other` store's in its place.
+    async fn replace_blamed(
+        &self,
+        other: &Cloud,
+        mut doubtful: BTreeSet<Path>,
+    ) -> Result<Vec<String>> {
         let store = &self.context.store;
         loop {
             // It stops at a region's first fault, so each round may uncover more.
             let faults = Box::pin(self.verify()).await?.faults;
             let mut tried = BTreeMap::new();
             for fault in &faults {
-                tried.extend(doubtful.extract_if(.., |path, _| blames(fault, path)).next());
+                let Some(path) = doubtful.extract_if(.., |path| blames(fault, path)).next() else {
+                    continue;
+                };
+                tried.extend(other.context.store.get(&path).await?.map(|theirs| (path, theirs)));
             }
             if tried.is_empty() {
                 return Ok(faults);

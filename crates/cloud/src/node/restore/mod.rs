@@ -16,6 +16,7 @@ mod parting;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 pub(super) use awaited::AwaitedRestore;
 use cellsync_admin::{Action, Restore, Restored};
@@ -42,6 +43,9 @@ const MAX_ABOVE: u64 = 1 << 52;
 /// How far a restore jumps if the calendar is behind the versions. It is more than a region makes
 /// between backups.
 const VERSION_MARGIN: u64 = 1 << 32;
+/// A restore waits for a calendar that is behind the versions by no more than this, as it is just
+/// after another restore.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// The version that a restore by release 0.2.0 led to, if the store had no region to show it.
 pub(super) const RESTORED_VERSION: &str = "control/restored-version";
 
@@ -284,7 +288,13 @@ impl Cloud {
             self.device_reports().await?.reports.into_values().filter_map(|report| report.holds);
         let held = reported.filter(|&version| version < IMPLAUSIBLE).max().unwrap_or(0);
         let highest = issued.version.max(held).max(self.version_reached(control).await?);
-        let by_time = self.context.host.clock.unix_ms().saturating_mul(VERSIONS_PER_MS);
+        let calendar = &self.context.host.clock;
+        let behind = (highest / VERSIONS_PER_MS).checked_sub(calendar.unix_ms());
+        if let Some(behind) = behind.map(Duration::from_millis).filter(|&it| it <= LONGEST_WAIT) {
+            // The extra second passes the versions of writes that are lost.
+            tokio::time::sleep(behind + Duration::from_secs(1)).await;
+        }
+        let by_time = calendar.unix_ms().saturating_mul(VERSIONS_PER_MS);
         // Never ahead of the calendar without need, or the next restore would land below this one.
         let at_least = if by_time > highest { by_time } else { highest + VERSION_MARGIN };
         let at_least = self.first_proposal(command.request, at_least).await?;

@@ -1,5 +1,7 @@
 //! Regions that have lost published blobs which are too old to be drafted again.
 
+use std::sync::Arc;
+
 use cellsync_protocol::Next;
 use object_store::ObjectStoreExt;
 
@@ -70,15 +72,21 @@ async fn lost_codes_are_replaced_with_no_write_though_another_node_has_them_in_i
     assert!(failed > 0);
 }
 
-/// A known bug: with both its code and its original lost, nothing says what a record's cell holds without it.
+/// With both its code and its original lost, nothing says what a record's cell holds without it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "put that object back from a backup")]
-async fn a_tablets_delete_is_published_though_two_blobs_that_stand_in_for_each_other_are_lost() {
+async fn a_region_that_has_lost_every_blob_stops_and_publishes_a_delete_after_a_repair() {
     let (sound, device) = with_old_blobs().await;
     let node = without(&sound, sound.stored(BLOBS).await.keys()).await.start().await;
+    let poll = device.poll_after_step(&sound.backup().start().await).await;
     device.upload(&node, &[home((2, 1), &[delete("1", 9)])]).await;
     wait(10).await;
+    let (status, answer) = node.ask("GET /v1/regions/north", Value::Null).await;
+    assert!(status == 500 && answer.to_string().contains("from a backup"), "{answer}");
+
+    node.node.repair_from(Arc::new(sound.link())).await.unwrap();
     node.region("north").await;
+    let next = device.poll(&node, &poll).await.next;
+    assert!(matches!(&next, Next::Step(step) if step.target.count == 5), "{next:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -147,7 +155,7 @@ fn early_ids() -> Vec<String> {
 
 /// Loses each blob of a region whose originals take several, writes two later records, and then checks
 /// the erasure of each of some `deletes` in turn.
-async fn check_erasure_after_each_loss(deletes: &[Vec<String>]) {
+async fn check_erasure_after_each_loss(deletes: &[Vec<String>], is_repaired: bool) {
     let sound = Cluster::new(Tuning::tiny());
     let node = sound.start().await;
     let record =
@@ -163,6 +171,13 @@ async fn check_erasure_after_each_loss(deletes: &[Vec<String>]) {
         for ids in deletes {
             node.ok(CHANGE, json!({"delete": ids})).await;
             wait(1500).await;
+            if is_repaired && cluster.has_stored(&ids[0]).await {
+                let faults = node.get("/v1/verify").await["faults"].to_string();
+                assert!(faults.contains(blob), "without {blob}: {faults}");
+                node.node.repair_from(Arc::new(sound.link())).await.unwrap();
+                // A node looks for a lost blob again after an hour.
+                wait(3600 + 1500).await;
+            }
             for id in ids {
                 assert!(!cluster.has_stored(id).await, "without {blob}, the store keeps {id}");
             }
@@ -174,19 +189,18 @@ async fn check_erasure_after_each_loss(deletes: &[Vec<String>]) {
 #[tokio::test(start_paused = true)]
 async fn records_that_came_after_a_lost_index_of_originals_are_erased() {
     // The first erasure makes a copy of the second record.
-    check_erasure_after_each_loss(&[vec!["later-1".into()], vec!["later-2".into()]]).await;
+    check_erasure_after_each_loss(&[vec!["later-1".into()], vec!["later-2".into()]], false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_records_under_a_lost_index_of_originals_are_erased_once_none_is_live() {
-    check_erasure_after_each_loss(&[early_ids()]).await;
+    check_erasure_after_each_loss(&[early_ids()], false).await;
 }
 
-/// A known bug: its blob also has the only originals of live records, and only that index says where.
+/// Its blob also has the only originals of live records, and only that index says where.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the store keeps early-00")]
-async fn a_record_under_a_lost_index_of_originals_is_erased() {
-    check_erasure_after_each_loss(&[vec!["early-00".into()]]).await;
+async fn a_record_under_a_lost_index_of_originals_is_erased_after_a_repair() {
+    check_erasure_after_each_loss(&[vec!["early-00".into()]], true).await;
 }
 
 #[tokio::test(start_paused = true)]

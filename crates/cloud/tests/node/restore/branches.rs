@@ -96,6 +96,33 @@ async fn one_wrong_calendar_neither_revives_a_delete_nor_drops_a_later_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_after_a_lossy_restore_follows_a_snapshots_old_upsert_and_precedes_its_new_one() {
+    // The days by which the lossy restore's calendar is wrong, and that of the snapshot's node.
+    for (days, old_is_deleted) in [([0, 0], true), ([0, -400], true), ([400, 0], false)] {
+        let first = Cluster::new(Tuning::default());
+        let node = first.start_idle().await;
+        node.upsert("north", &["a", "b"]).await;
+        let older = first.backup();
+        node.upsert("north", &["a"]).await;
+        let snapshot = first.backup();
+
+        wait(600).await;
+        let second = older.start_idle().await;
+        second.calendar.set_error_days(days[0]);
+        second.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+        second.ok(CHANGE, json!({"delete": ["a", "b"]})).await;
+        wait(600).await;
+        let third = snapshot.start_idle().await;
+        third.calendar.set_error_days(days[1]);
+        third.upsert("north", &["b"]).await;
+        third.calendar.set_error_days(0);
+        restore(&third, &older, false).await.unwrap();
+        let right = if old_is_deleted { "b" } else { "a b" };
+        assert_eq!(present(&third, "a b").await, right, "{days:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_token_that_was_revoked_under_a_wrong_date_stays_revoked() {
     let lost = Cluster::new(Tuning::default());
     let node = lost.start_idle().await;

@@ -306,6 +306,10 @@ components:
                 type: array
                 items: {type: object, properties: {id: {type: string}, reason: {type: string}}}
               damage: {type: array, items: {type: string}, description: Found lately in the capture log or the journal.}
+              conflicts:
+                description: Its writes that have met one which it didn't know of, until it writes their ids again.
+                type: array
+                items: {type: object, properties: {id: {type: string}, region: {type: string}, has_lost: {type: boolean}}}
               overruled_writes:
                 type: integer
                 description: How many of the device's writes have lost to a write that it didn't know of.

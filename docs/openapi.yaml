@@ -203,6 +203,34 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/conflicts:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    get:
+      summary: The ids that two folders of one tablet have written without knowing of each other
+      security: [{key: [read_only]}]
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "The last page's `next`. Begin each new reading without it."}
+      responses:
+        "200":
+          description: Up to 1,000 that no later write has settled, oldest first. A lookup with `writes` shows both sides.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [conflicts, next]
+                properties:
+                  conflicts:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [id, time]
+                      properties:
+                        id: {type: string}
+                        time: {type: string, format: date-time, description: When the cloud logged the second write.}
+                  next: {type: [string, "null"], description: It is null on the last page.}
+        default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/captures/lookup:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:

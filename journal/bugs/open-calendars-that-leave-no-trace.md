@@ -4,6 +4,8 @@
 
 Each case is a pair of histories that leave every party the same bytes, and whose right answers differ. So no rule gets both right.
 
+The earlier write can still win in each. But [the conflict is listed](../listing-conflicts.md), and its loser can be read. The tests, which once demanded that the later write wins, accept that too.
+
 ## A slow calendar that is set right across a reboot
 
 A name is enrolled on Monday. Folder A adds a key on Thursday at noon, and syncs. Folder B has heard nothing since Monday. It syncs on Friday with a right calendar, after a reboot, and has a delete of that key stamped Tuesday.
@@ -16,7 +18,7 @@ The rule gets the first right, as that has no wrong calendar. Release 0.3.0 gets
 
 All the evidence that there can be is used: the second history comes out right if the stamp is from before B's last contact, its bundle or [its name's enrolment](date-from-before-the-enrolment.md), if the calendar is still slow, or with no reboot.
 
-**Test,** expected to fail: `a_correction_wins_though_its_slow_calendar_showed_a_time_at_which_it_could_have_run`.
+**Test.** `a_correction_wins_or_is_listed_if_its_slow_calendar_showed_a_time_at_which_it_could_have_run`.
 
 ## A fast calendar on a folder that never synced
 
@@ -27,7 +29,7 @@ B's delete is stamped 12:00:10, and A's add is from 12:00:05. At B's first sync,
 
 Each has one wrong calendar. The rule gets the second right, as 0.3.0 does. A folder that has synced before [can tell](steadily-fast-lost-tablet.md).
 
-**Test,** expected to fail: `a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement`.
+**Test.** `a_steadily_fast_tablet_that_never_synced_loses_or_is_listed`.
 
 ## Three clocks that are far apart
 
@@ -41,7 +43,7 @@ A node that has not rebooted does know that there was no outage, and could say s
 
 The same goes for a calendar that is only seconds behind, if the tablet has rebooted since it saw the node and the store agree. It [may have missed that outage too](slow-tablet-bore-out-a-lagging-store.md).
 
-**Tests,** expected to fail: `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.
+**Tests.** `tests/faults/tablet/slow_tablet_believes_one_fast_node.py` and `tests/faults/tablet/rebooted_slightly_slow_tablet_believes_one_fast_node.py`.
 
 **An independent reader** couldn't refute the first two cases. Against the third it noted that a tablet which has not rebooted can see, by its steady clock, that the store's time has missed no outage since it agreed with the node's.
 
@@ -60,4 +62,4 @@ After other restarts it could, but the store would have to keep a record of ever
 
 A right store looks the same if the node's calendar is over a minute slow, and the lost tablet's is over a minute off. If that tablet is fast by more than the time between the two writes, it wins with no restart, since its calendar may be the right one.
 
-**Tests,** expected to fail: `a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart` and `a_lost_tablet_that_is_an_hour_fast_does_not_beat_its_replacement_at_a_slow_node`.
+**Tests.** `a_lost_tablet_loses_or_is_listed_in_a_store_that_is_ahead_across_a_restart` and `a_lost_tablet_that_is_an_hour_fast_loses_or_is_listed_at_a_slow_node`.

@@ -7,13 +7,13 @@ The right write wins, but `overruled_writes` stays 0.
 
 **Cause.** Every time that the folder hears of is its own, so it has no reason to ask again.
 
-**Options.** Sending every write again whose reply was lost would spend a poor link's bytes on repeats. A region could instead keep, for each stream, that it was contested, and say so in every status. That was not built.
+**Fix.** Every reply says whether another stream has grown, and the tablet then [asks a question that is safe to repeat](../listing-conflicts.md). That entry has the cost.
 
-**Test,** expected to fail: `a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_lost`.
+**Test.** `a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_lost`.
 
 ## A survey in place of the later write
 
 The loser also goes uncounted if a survey, as at the next open, follows the lost reply and is the first to tell of the winner's time. It confirms the write, as it does those that a later copy of a restored folder has sent.
-Sending all such writes again was tried, and [counted false losers](restored-folder-counted-false-losers.md).
+Sending all such writes again was tried, and [counted false losers](restored-folder-counted-false-losers.md). Now the tablet asks about them, and only a write that was logged before one of them counts.
 
-**Test,** expected to fail: `a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hears_of_the_winner`.
+**Test.** `a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hears_of_the_winner`.

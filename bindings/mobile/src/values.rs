@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 
-pub use cellsync::{Exported, GroupCount, Metric, Refused};
+pub use cellsync::{Conflict, Exported, GroupCount, Metric, Refused};
 
 /// In Swift, `Progress` is Foundation's.
 pub type SyncProgress = cellsync::Progress;
@@ -263,6 +263,8 @@ pub struct Status {
     refused: Vec<Refused>,
     /// Damage that was found lately in the capture log.
     damage: Vec<String>,
+    /// Its writes that have met one which it didn't know of, until it writes their ids again.
+    conflicts: Vec<Conflict>,
     /// How many of the device's writes have lost to a write that it didn't know of.
     overruled_writes: u64,
     /// How far the clock that orders its writes is ahead of its calendar, in milliseconds.
@@ -292,6 +294,7 @@ impl From<cellsync::Status> for Status {
             regions: status.regions,
             refused: status.refused,
             damage: status.damage,
+            conflicts: status.conflicts,
             overruled_writes: status.overruled_writes,
             clock_ahead_ms: status.clock_ahead_ms,
             estimated_recall: status.estimated_recall,
@@ -303,6 +306,15 @@ impl From<cellsync::Status> for Status {
             received_bytes: status.received_bytes,
         }
     }
+}
+
+/// A write that has met another to its id, mostly from another folder with the device's name.
+#[uniffi::remote(Record)]
+pub struct Conflict {
+    pub id: String,
+    pub region: String,
+    /// Whether the other has won.
+    pub has_lost: bool,
 }
 
 /// A write that the cloud will never take. It stays until its id is deleted.

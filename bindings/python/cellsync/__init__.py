@@ -4,7 +4,18 @@ A `Device` is a tablet's index. `cellsync.cloud.Cloud` is a client of the cloud'
 """
 
 from . import _convert  # noqa: F401 - An exit during an import by native code could abort the app.
-from ._native import VERSION, Counted, Device, Exported, Found, Page, Progress, Record, Status
+from ._native import (
+    VERSION,
+    Conflict,
+    Counted,
+    Device,
+    Exported,
+    Found,
+    Page,
+    Progress,
+    Record,
+    Status,
+)
 from .errors import (
     ClosedError,
     CloudError,
@@ -24,6 +35,7 @@ __version__ = VERSION
 __all__ = [
     "ClosedError",
     "CloudError",
+    "Conflict",
     "ConflictError",
     "Counted",
     "Device",

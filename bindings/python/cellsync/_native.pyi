@@ -10,6 +10,7 @@ from typing_extensions import Self
 
 __all__ = [
     "VERSION",
+    "Conflict",
     "Counted",
     "Device",
     "Exported",
@@ -203,6 +204,13 @@ class Exported:
     """Describes whatever couldn't be read, and so is left out."""
 
 @final
+class Conflict:
+    id: Final[str]
+    region: Final[str]
+    has_lost: Final[bool]
+    """Whether the write that the device didn't know of has won."""
+
+@final
 class Status:
     versions: Final[dict[str, int]]
     epochs: Final[dict[str, int]]
@@ -219,6 +227,8 @@ class Status:
     refused: Final[dict[str, str]]
     """The ids that the cloud will never take, each with its reason."""
     damage: Final[list[str]]
+    conflicts: Final[list[Conflict]]
+    """Its writes that have met one which it didn't know of, until it writes their ids again."""
     overruled_writes: Final[int]
     """How many of the device's writes have lost to a write that it didn't know of."""
     clock_ahead_ms: Final[int]

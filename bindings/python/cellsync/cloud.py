@@ -78,6 +78,14 @@ class IdReport(NamedTuple):
     """If they were asked for, each before those that beat it."""
 
 
+class OpenConflict(NamedTuple):
+    """An id that two folders of one tablet have written without knowing of each other."""
+
+    id: str
+    time: datetime
+    """When the cloud logged the second of the two."""
+
+
 class _ThisThread(threading.local):
     def __init__(self) -> None:
         # The page that each of its loops over `Cloud.captures` is at.
@@ -359,6 +367,17 @@ class Cloud:
         path = _path("regions", region, "captures", "lookup") + "?encoding=base64"
         answer = self._http.call_for("ids", "POST", path, ids=as_names(ids), writes=writes)
         return [_id_report(fields) for fields in answer["ids"]]
+
+    def conflicts(self, region: str) -> list[OpenConflict]:
+        """Those that no later write has settled. `lookup` with `writes` shows both sides."""
+        found: list[OpenConflict] = []
+        query = ""
+        while True:
+            page = self._http.call("GET", _path("regions", region, "conflicts") + query)
+            found += [OpenConflict(one["id"], _time(one["time"])) for one in page["conflicts"]]
+            if page["next"] is None:
+                return found
+            query = "?" + urlencode({"after": page["next"]})
 
     def ack(self, region: str, cursor: str) -> None:
         """Let the captures before a page's `next` expire, once they have passed their retention."""

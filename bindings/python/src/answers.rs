@@ -178,6 +178,22 @@ impl Exported {
     }
 }
 
+/// A write that has met another to its id, which the device didn't know of.
+#[pyclass(frozen, get_all, skip_from_py_object, module = "cellsync")]
+#[derive(Clone)]
+pub struct Conflict {
+    id: String,
+    region: String,
+    has_lost: bool,
+}
+
+#[pymethods]
+impl Conflict {
+    fn __repr__(this: &Bound<'_, Self>) -> PyResult<String> {
+        describe(this, &["id", "region", "has_lost"])
+    }
+}
+
 /// How a device stands.
 #[pyclass(frozen, get_all, module = "cellsync")]
 pub struct Status {
@@ -192,6 +208,7 @@ pub struct Status {
     regions: Vec<String>,
     refused: BTreeMap<String, String>,
     damage: Vec<String>,
+    conflicts: Vec<Conflict>,
     overruled_writes: u64,
     clock_ahead_ms: u64,
     estimated_recall: Option<f32>,
@@ -205,6 +222,8 @@ pub struct Status {
 
 impl From<cellsync::Status> for Status {
     fn from(status: cellsync::Status) -> Status {
+        let conflict =
+            |cellsync::Conflict { id, region, has_lost }| Conflict { id, region, has_lost };
         Status {
             versions: status.versions,
             epochs: status.epochs,
@@ -217,6 +236,7 @@ impl From<cellsync::Status> for Status {
             regions: status.regions,
             refused: status.refused.into_iter().map(|write| (write.id, write.reason)).collect(),
             damage: status.damage,
+            conflicts: status.conflicts.into_iter().map(conflict).collect(),
             overruled_writes: status.overruled_writes,
             clock_ahead_ms: status.clock_ahead_ms,
             estimated_recall: status.estimated_recall,

@@ -10,7 +10,7 @@ mod sync;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::answers::{Counted, Exported, Found, Page, Progress, Record, Status};
+    use crate::answers::{Conflict, Counted, Exported, Found, Page, Progress, Record, Status};
     #[pymodule_export]
     use crate::device::Device;
 

@@ -233,6 +233,25 @@ def test_a_pages_ids_are_promoted_by_order_unless_the_writer_knows_none(
     assert asked == (["captures", "ids", "cursor"] if is_writer_old else ["captures"])
 
 
+def test_a_conflict_is_listed_for_the_app_and_the_office_until_it_is_settled(
+    cloud: Cloud, tablet: Device, tmp_path: Path
+) -> None:
+    token = cloud.enroll("u", "north")
+    for folder in ("first", "spare"):
+        with Device.open(tmp_path / folder, cloud=cloud.url, token=token, auto_sync=False) as it:
+            it.add(ONE, keys=["k"], payloads=[folder])
+    for folder in ("spare", "first"):
+        with Device.open(tmp_path / folder, cloud=cloud.url, token=token) as it:
+            shown = it.sync().conflicts
+    assert [(one.id, one.region, one.has_lost) for one in shown] == [("u/k", "north", True)]
+    reader = Cloud(cloud.url, cloud.create_key(read_only=True))
+    assert [one.id for one in reader.conflicts("north")] == ["u/k"]
+    (found,) = reader.lookup("north", "u/k", writes=True)
+    assert [write.payload for write in found.writes or []] == ["first", "spare"]
+    cloud.upsert("north", ["u/k"], ONE)
+    assert reader.conflicts("north") == []
+
+
 def test_a_read_only_key_looks_up_states_and_the_captures_that_lost(
     cloud: Cloud, tablet: Device
 ) -> None:

@@ -87,3 +87,23 @@ pub struct IdWrite<V = Vector> {
     /// An add's.
     pub payload: Payload,
 }
+
+/// An id that two folders of one tablet have written without knowing of each other.
+///
+/// The clocks have picked the winner. A [`Lookup`] with `writes` shows both.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    /// The tablet's name, a slash and the key.
+    pub id: String,
+    /// When the cloud logged the second of the two.
+    pub time: Option<DateTime<Utc>>,
+}
+
+/// Some of a region's conflicts that no later write has settled, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConflictPage {
+    /// There may be none though more follow.
+    pub conflicts: Vec<Conflict>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<String>,
+}

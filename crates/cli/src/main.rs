@@ -63,6 +63,8 @@ enum Command {
     Promote(records::Promote),
     /// Say whether captures are held, records or deleted by now
     Lookup(records::Lookup),
+    /// List the ids that two copies of a tablet have written without knowing of each other
+    Conflicts(records::Conflicts),
     /// Let the captures before a cursor expire
     Ack(records::Ack),
     /// Enrol a device and print its token, or enrol all those of a CSV file
@@ -118,6 +120,7 @@ impl Command {
             Command::Captures(args) => run(args.run()),
             Command::Promote(args) => run(args.run()),
             Command::Lookup(args) => run(args.run()),
+            Command::Conflicts(args) => run(args.run()),
             Command::Ack(args) => run(args.run()),
             Command::Audit(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),

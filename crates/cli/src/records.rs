@@ -202,6 +202,27 @@ impl Lookup {
     }
 }
 
+#[derive(clap::Args)]
+#[command(after_help = "It prints a JSON line for each. `cellsync lookup --writes --file` takes \
+                        those, and shows the winner and the loser. A new write to the id settles it.")]
+pub struct Conflicts {
+    /// The region
+    #[arg(long, value_name = "R")]
+    region: String,
+    #[command(flatten)]
+    cloud: Connection,
+}
+
+impl Conflicts {
+    pub async fn run(self) -> Result<()> {
+        let (cloud, mut out) = (self.cloud.client()?, BufWriter::new(io::stdout()));
+        for conflict in ask(cloud.conflicts(&self.region)).await? {
+            writeln!(out, "{}", escape_controls(&serde_json::to_string(&conflict)?))?;
+        }
+        Ok(out.flush()?)
+    }
+}
+
 fn read_lines<T: DeserializeOwned + 'static>(path: &Path) -> Result<Vec<T>> {
     JsonValues::open(path)
         .and_then(|file| file.read()?.collect())

@@ -117,6 +117,9 @@ pub struct Status {
     pub refused: Vec<Refused>,
     /// Damage that was found lately in the capture log.
     pub damage: Vec<String>,
+    /// Its writes that have met one which it didn't know of, and so were ordered by the clocks. Each stays
+    /// until the device writes its id again, or lets go of the write.
+    pub conflicts: Vec<Conflict>,
     /// How many of its writes have ever had no effect, because they lost to a write that it didn't know of.
     /// Such an add still reaches the feed.
     pub overruled_writes: u64,
@@ -137,6 +140,22 @@ pub struct Status {
     pub sent_bytes: u64,
     /// Bytes of reply bodies since the device was opened.
     pub received_bytes: u64,
+}
+
+/// A write that has met another to its id, mostly from another folder with the device's name.
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, minicbor::Encode, minicbor::Decode,
+)]
+pub struct Conflict {
+    /// Its id.
+    #[n(0)]
+    pub id: String,
+    /// Where the two have met. The back office can look both up there.
+    #[n(1)]
+    pub region: String,
+    /// Whether the other has won.
+    #[n(2)]
+    pub has_lost: bool,
 }
 
 /// A write that the cloud will never take.

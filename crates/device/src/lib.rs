@@ -44,7 +44,9 @@ mod unloaded;
 mod upgrade;
 mod view;
 
-pub use answers::{Counted, Exported, Found, GroupCount, Hit, Page, Record, Refused, Status};
+pub use answers::{
+    Conflict, Counted, Exported, Found, GroupCount, Hit, Page, Record, Refused, Status,
+};
 pub use cellsync_codec::Metric;
 pub use cellsync_host::Host;
 #[doc(hidden)]

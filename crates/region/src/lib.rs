@@ -6,6 +6,7 @@
 //! regions/REGION/acknowledged                         how far the back office has the feed
 //! regions/REGION/read/{N,latest}                      how far the feed has been handed out
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
+//! regions/REGION/conflicts/N-DIGEST                   a conflict whose second write is in slot N
 //! ```
 
 #![allow(missing_docs, reason = "only a node's own crates call this one")]
@@ -17,6 +18,7 @@ mod bodies;
 pub mod caller;
 pub mod carried;
 mod commit;
+mod conflicts;
 mod deletes_ahead;
 mod entry;
 mod exactly_once;
@@ -58,6 +60,7 @@ pub use batch::{Batch, fault};
 use cellsync_store::Result;
 use cellsync_store::context::Context;
 use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Piece, Tip};
+pub use conflicts::{Conflict, Folder};
 pub use entry::{LoggedDelete, Op};
 pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub use feed::{Cursor, FeedEntry};

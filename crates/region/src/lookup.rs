@@ -33,12 +33,14 @@ pub struct KeptWrite {
     pub logged_unix_ms: u64,
     /// Only a device's add has these.
     pub capture: Option<(Order, RawRecord)>,
-    timestamp: Timestamp,
+    pub(super) timestamp: Timestamp,
+    /// Only a device's write has one.
+    pub(super) name: Option<WriteId>,
     /// False if a restore has logged it behind a write that it came before.
     is_whole: bool,
 }
 
-enum Logged {
+pub(super) enum Logged {
     Write { id: String, write: KeptWrite, can_be_undone: bool },
     Rollback { to: u64, until: u64 },
 }
@@ -131,7 +133,7 @@ impl Replay {
     }
 
     /// What a slot does to the `wanted` ids, in order, each with its version.
-    async fn logged_in(
+    pub(super) async fn logged_in(
         &self,
         wanted: Arc<Wanted>,
         slot: Arc<Slot<Entry>>,
@@ -151,6 +153,7 @@ impl Replay {
                         logged_unix_ms,
                         capture: None,
                         timestamp,
+                        name: None,
                         is_whole: true,
                     };
                     vec![Logged::Write { id, write, can_be_undone }]
@@ -202,7 +205,8 @@ impl Replay {
                     true => (WriteKind::Add, records.next().map(|record| (order, record))),
                     false => (WriteKind::Delete, None),
                 };
-                let write = KeptWrite { kind, logged_unix_ms, capture, timestamp, is_whole };
+                let name = Some(name);
+                let write = KeptWrite { kind, logged_unix_ms, capture, timestamp, name, is_whole };
                 logged.push(Logged::Write { id: sent.id.clone(), write, can_be_undone: false });
             }
             *passed += u64::from(sent.is_add);

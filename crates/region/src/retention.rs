@@ -70,6 +70,7 @@ impl Region {
         if raised > floor {
             self.collect_archives(&head.state).await?;
             self.collect_id_index(raised).await?;
+            self.collect_conflicts(raised).await?;
         }
         Ok(())
     }

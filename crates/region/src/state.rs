@@ -139,11 +139,24 @@ impl DeviceState {
         self.recent.iter().rfind(|(other, _)| *other == id).map(|(_, stream)| stream)
     }
 
-    /// Makes a stream the most recent.
-    fn touch(&mut self, id: StreamId) -> &mut Stream {
+    /// A slot after which only the `asked` streams have been written, if any is known.
+    pub fn others_slot(&self, asked: &[StreamId]) -> Option<u64> {
+        let other = self.recent.iter().rfind(|(id, _)| !asked.contains(id));
+        if other.is_none() && self.archive_slot == 0 {
+            return Some(0);
+        }
+        // The archived ones are older than any of these.
+        other.or(self.recent.first()).map(|(_, it)| it.last_slot).filter(|&slot| slot > 0)
+    }
+
+    /// Makes a stream the most recent, as of `slot`.
+    fn touch(&mut self, id: StreamId, slot: u64) -> &mut Stream {
         let at = self.recent.iter().rposition(|(other, _)| *other == id);
         let stream = at.map(|at| self.recent.remove(at).1).unwrap_or_default();
-        self.recent.push((id, stream));
+        for (_, older) in self.recent.iter_mut().take_while(|(_, it)| it.last_slot == 0) {
+            older.last_slot = slot;
+        }
+        self.recent.push((id, Stream { last_slot: slot, ..stream }));
         &mut self.recent.last_mut().expect("it was just pushed").1
     }
 }
@@ -171,7 +184,7 @@ impl RegionState {
         self.is_new &= only_fences || is_upkeep || is_of_restore;
         self.is_deleted &= !op.revives();
         if let Some(upload) = op.upload() {
-            self.apply_upload(upload);
+            self.apply_upload(slot, upload);
         }
         if let Some(request) = op.request() {
             self.requests.push_back(Answered { request, slot, version: self.version });
@@ -212,7 +225,7 @@ impl RegionState {
                 device.archive_slot = *slot;
             }
             Op::Carried(Carried::Mark { device, upto }) => {
-                self.device_mut(device).touch(upto.stream).logged.insert(1..upto.seq + 1);
+                self.device_mut(device).touch(upto.stream, slot).logged.insert(1..upto.seq + 1);
             }
             Op::Carried(Carried::Progress(ends)) => self.carried.clone_from(ends),
             Op::Generation { device, generation } => {
@@ -256,7 +269,7 @@ impl RegionState {
         self.device_mut(device).backlog.as_mut()
     }
 
-    fn apply_upload(&mut self, upload: &LoggedUpload) {
+    fn apply_upload(&mut self, slot: u64, upload: &LoggedUpload) {
         self.captures += upload.adds();
         if !upload.is_of_format_1() {
             self.fences.note_upgrade(&upload.device);
@@ -264,17 +277,17 @@ impl RegionState {
         let device = Arc::make_mut(self.devices.entry(upload.device.clone()).or_default());
         device.has_used_format_1 |= upload.is_of_format_1();
         for (id, archived) in &upload.recalled {
-            device.touch(*id).clone_from(archived);
+            *device.touch(*id, slot) = Stream { last_slot: slot, ..archived.clone() };
         }
         for &WriteId { stream, seq } in &upload.announced {
-            device.touch(stream).announced = seq;
+            device.touch(stream, slot).announced = seq;
         }
         for &add in &upload.awaited {
             let time = device.highest_time();
             device.backlog.get_or_insert_with(|| Backlog::after(time)).expect(add);
         }
         for run in &upload.runs {
-            let stream = device.touch(run.stream);
+            let stream = device.touch(run.stream, slot);
             if upload.is_of_format_1() {
                 self.fences.note_run(&upload.device, run.stream, stream.mark(), run.first);
             }

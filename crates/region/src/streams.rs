@@ -37,6 +37,13 @@ pub struct Stream {
     /// The last write that its device has announced here, or 0.
     #[serde(rename = "a")]
     pub announced: u64,
+    /// No later slot has written or announced it. An archive, or a checkpoint of release 0.4.0, has 0.
+    #[serde(rename = "s", default, skip_serializing_if = "is_zero")]
+    pub(super) last_slot: u64,
+}
+
+fn is_zero(slot: &u64) -> bool {
+    *slot == 0
 }
 
 pub type Streams = BTreeMap<StreamId, Stream>;
@@ -53,7 +60,7 @@ impl Stream {
     }
 
     pub(super) fn of_mark(mark: u64) -> Stream {
-        Stream { logged: SeqSet::from_iter(std::iter::once(1..mark + 1)), announced: 0 }
+        Stream { logged: SeqSet::from_iter(std::iter::once(1..mark + 1)), ..Stream::default() }
     }
 
     /// Its mark, if that says all about it.
@@ -157,7 +164,7 @@ impl Region {
         }
         let (head, Archive { mut streams, .. }) = self.read_archive(head, device).await?;
         let recent = head.state.devices.get(device).map_or(&[][..], |device| &device.recent);
-        streams.extend(recent.iter().cloned());
+        streams.extend(recent.iter().map(|(id, it)| (*id, Stream { last_slot: 0, ..it.clone() })));
         // Each further range of a stream takes as much room as a stream.
         let size: usize = streams.values().map(|stream| stream.logged.range_count().max(1)).sum();
         let most = tokens.map(|tokens| tokens * self.context.tuning.streams_per_token);

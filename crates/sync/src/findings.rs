@@ -23,8 +23,6 @@ pub struct Findings {
     pub dates: RecordedDates,
     /// What else it knows that helps to date them.
     pub clues: Clues,
-    /// The statuses of an upload that name beaten writes, which no survey can ask about again.
-    pub losers: Vec<(StreamId, StreamStatus)>,
 }
 
 /// What is known of the dates that the cloud keeps for a device.

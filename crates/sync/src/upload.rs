@@ -40,9 +40,6 @@ pub struct Uploads {
     announced: BTreeMap<StreamId, u64>,
     /// As the last survey gave it.
     time_floor: u64,
-    /// See [`BatchPlan`].
-    highest_sent: u64,
-    highest_heard: u64,
     setbacks: Setbacks,
     /// How often a request that any region takes has been turned down. It then tries the next region.
     detours: usize,
@@ -53,16 +50,9 @@ pub struct Uploads {
 impl Uploads {
     pub fn start_from_survey(&mut self, Findings { standing, statuses, .. }: &Findings) {
         self.time_floor = standing.time_floor;
-        self.note_highest(standing.highest_time);
         (self.backlog, self.survey) = (None, None);
         self.announced = statuses.iter().map(|(id, status)| (*id, status.announced)).collect();
         self.note_arrivals(statuses);
-    }
-
-    fn note_highest(&mut self, time: u64) {
-        if time > self.highest_sent {
-            self.highest_heard = time.max(self.highest_heard);
-        }
     }
 
     /// The first of some questions: as many as suit the link, and leave `budget` room for the reply.
@@ -118,11 +108,11 @@ pub enum Uploaded {
 }
 
 impl<T: Tablet> Syncer<T> {
-    /// Whether there are writes of `goal` to send, or a survey to make.
+    /// Whether there are writes of `goal` to send, or a survey or a check to make.
     pub(crate) fn has_uploads(&self, goal: &Goal) -> bool {
         let streams = self.tablet.streams();
         let is_survey_due = !streams.is_empty() && self.surveyed.lock().is_due();
-        is_survey_due || !self.sendable(streams, goal).is_empty()
+        is_survey_due || self.tablet.is_check_due() || !self.sendable(streams, goal).is_empty()
     }
 
     /// The streams that have unsent writes of `goal` which the cloud can take, with only those.
@@ -183,7 +173,7 @@ impl<T: Tablet> Syncer<T> {
             return (activity, self.stream_until_answer(uploads, backlog, goal, budget).await);
         }
         let Some(queue) = self.next_queue(uploads, goal, &WriteSet::default(), budget) else {
-            return asked(Ok(()));
+            return asked(self.check_for_conflicts(uploads, budget).await);
         };
         uploads
             .unanswered
@@ -230,6 +220,29 @@ impl<T: Tablet> Syncer<T> {
         let (reply, statuses) = answer?;
         uploads.note_arrivals(&statuses);
         self.take_answer(uploads, (reply, statuses)).await.map(drop)
+    }
+
+    /// Asks whether some confirmed writes have met any that the device didn't know of, if that is due.
+    async fn check_for_conflicts(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
+        if !self.tablet.is_check_due() {
+            return Ok(());
+        }
+        let (tablet, bytes) =
+            (self.tablet.clone(), budget.third_up_to(uploads.pace.upload_bytes()));
+        let (writes, check) = self.host.offload(move || tablet.next_check(bytes)).await?;
+        // As a survey's reply does, this one shows how far each write region has got.
+        let head = UploadHead { check: Some(check), survey: true, ..UploadHead::default() };
+        let (UploadReply { standing, conflicts, .. }, _) =
+            self.ask(uploads, &None, head, budget).await?;
+        if self.hear(&standing) {
+            let take = move |tablet: &T| {
+                tablet.take_conflicts(&writes, conflicts);
+                Ok(())
+            };
+            self.change_writes(take).await?;
+            self.hear(&standing);
+        }
+        Ok(())
     }
 
     /// Sends a request with no frames, and with as many of its questions as fit.
@@ -338,7 +351,6 @@ impl<T: Tablet> Syncer<T> {
             self.tablet.settle_frames(false);
         }
         let (logged, all) = carried.logged_of_all(&answer.1);
-        let judged = if logged > 0 { carried.by_stream() } else { Vec::new() };
         let UploadReply { refused, damaged_regions, .. } = &answer.0;
         let is_explained = logged > 0 || refused.is_some() || !damaged_regions.is_empty();
         if logged < all && !damaged_regions.is_empty() {
@@ -346,7 +358,6 @@ impl<T: Tablet> Syncer<T> {
             self.surveyed.lock().damaged_regions.clone_from(damaged_regions);
         }
         let is_taken = self.take_answer(uploads, answer).await?;
-        self.tablet.note_judged(&judged);
         if is_taken && !is_explained {
             uploads.setbacks.note_failure(destination);
             return Err(WireError::Malformed("it confirms none of the writes sent").into());
@@ -357,12 +368,6 @@ impl<T: Tablet> Syncer<T> {
 
     /// Passes a reply on to the device, unless it calls for a survey. Returns whether it has.
     async fn take_answer(&self, uploads: &mut Uploads, (reply, statuses): Answer) -> Attempt<bool> {
-        let losers =
-            Vec::from_iter(statuses.iter().filter(|(_, it)| it.overruled.is_some()).cloned());
-        if !losers.is_empty() {
-            let part = Findings { standing: reply.standing.clone(), losers, ..Findings::default() };
-            self.change_writes(move |tablet| tablet.take_part_of_survey(&part)).await?;
-        }
         if !self.hear(&reply.standing) {
             return Ok(false);
         }
@@ -370,7 +375,7 @@ impl<T: Tablet> Syncer<T> {
             let announced = uploads.announced.entry(*id).or_default();
             *announced = status.announced.max(*announced);
         }
-        uploads.note_highest(reply.standing.highest_time);
+        self.tablet.note_others(&reply.standing, reply.others_slots.as_deref(), &statuses);
         self.change_writes(move |it| it.take_confirmations(&statuses, reply.refused)).await?;
         Ok(true)
     }
@@ -402,8 +407,6 @@ impl<T: Tablet> Syncer<T> {
             nonce: self.host.random(),
             can_wait: goal.can_wait,
             time_floor: uploads.time_floor,
-            highest_sent: uploads.highest_sent,
-            highest_heard: uploads.highest_heard,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
             bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
@@ -413,7 +416,6 @@ impl<T: Tablet> Syncer<T> {
         let tablet = self.tablet.clone();
         let batch = self.host.offload(move || plan.read(&*tablet)).await;
         let batch = batch.inspect_err(|_| uploads.setbacks.note_failure(&destination))?;
-        uploads.highest_sent = batch.highest_sent;
         if batch.carried.is_empty() {
             return Ok(None);
         }

@@ -4,15 +4,15 @@ node's calendar is set right. The replacement syncs only once the capture's time
 correction is then dated by the right calendars and not by the store's time, and loses to what it
 corrects.
 
-Right: the later write wins, as in 0.3.0. With CONTROL=1 the calendar is never fast. Needs faketime
-and unshare.
+Right: the later write wins, or the conflict is listed and its loser can be read. With CONTROL=1 the
+calendar is never fast. Needs faketime and unshare.
 """
 
 import os
 import shutil
 import time
 
-from boots import add, boot, close, delete, found
+from boots import add, boot, close, delete, found, is_listed
 from bucket import node_on, staged, vectors
 
 LEAD_S = 20
@@ -36,7 +36,7 @@ def main(rig, _):
     time.sleep(LEAD_S)
     overruled = spare.sync(60)["overruled_writes"]
     print(f"the replacement finds {found(spare)}; overruled: {overruled}")
-    return found(spare) != {"t/k": "new"}
+    return found(spare) != {"t/k": "new"} and not is_listed(rig, spare, has_lost=True)
 
 
 staged(main)

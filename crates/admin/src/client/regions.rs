@@ -79,6 +79,17 @@ impl Client {
         self.post(&region_path(region, "/captures/lookup"), asked).await
     }
 
+    /// A region's conflicts that no later write has settled, oldest first.
+    pub async fn conflicts(&self, region: &str) -> Result<Vec<crate::Conflict>> {
+        let (mut all, mut path) = (Vec::new(), region_path(region, "/conflicts"));
+        loop {
+            let page: crate::ConflictPage = self.get(&path).await?;
+            all.extend(page.conflicts);
+            let Some(next) = page.next else { return Ok(all) };
+            path = region_path(region, &format!("/conflicts?after={}", escape(&next)));
+        }
+    }
+
     /// Deletes a region that has no devices, and no held captures that are not acknowledged.
     pub async fn delete_region(&self, region: &str) -> Result<()> {
         done(self.send(Method::DELETE, &region_path(region, ""), Bytes::new()).await?).await

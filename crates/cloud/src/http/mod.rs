@@ -4,6 +4,7 @@
 
 mod auth;
 mod bulk;
+mod conflicts;
 mod defer;
 mod devices;
 mod download;

@@ -8,7 +8,9 @@ use arc_swap::ArcSwap;
 use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Date, Frame, Health, Refusal, Resent, SeqSet, Standing, Witness};
+use cellsync_protocol::v2::{
+    Conflict, ConflictCheck, Date, Frame, Health, Refusal, Resent, Standing, Witness, WriteId,
+};
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
@@ -123,8 +125,20 @@ impl Tablet for Core {
         self.context.read_clocks().steady.ms
     }
 
-    fn note_judged(&self, writes: &[(StreamId, SeqSet)]) {
-        self.context.table.lock().note_judged(writes);
+    fn note_others(&self, standing: &Standing, slots: Option<&[u64]>, statuses: &Statuses) {
+        self.context.table.lock().note_others(standing, slots, statuses);
+    }
+
+    fn is_check_due(&self) -> bool {
+        self.context.table.lock().is_check_due()
+    }
+
+    fn next_check(&self, bytes: usize) -> Result<(Vec<WriteId>, ConflictCheck), LocalError> {
+        Ok(uploads::next_check(self, bytes)?)
+    }
+
+    fn take_conflicts(&self, writes: &[WriteId], conflicts: Option<Vec<Conflict>>) {
+        uploads::confirm(self, |it| it.take_conflicts(&self.context.device, writes, conflicts));
     }
 
     fn dates_to_ask(&self, findings: Option<&Findings>) -> Vec<Date> {

@@ -12,6 +12,7 @@ pub fn status(core: &Core) -> Status {
     let table = context.table.lock();
     let refused = Vec::from_iter(table.refusals().cloned());
     let (pending, damage) = (table.pending(), table.damage());
+    let conflicts = Vec::from_iter(table.conflicts().cloned());
     let overruled_writes = table.heard.overruled_writes;
     let clock_ahead_ms = table.clock_ahead_ms(context.host.clock.unix_ms());
     drop(table);
@@ -39,6 +40,7 @@ pub fn status(core: &Core) -> Status {
         regions: regions.assigned().iter().map(|region| region.name.to_string()).collect(),
         refused,
         damage,
+        conflicts,
         overruled_writes,
         clock_ahead_ms,
         estimated_recall: view.estimated_recall(),

@@ -3,9 +3,10 @@
 //! A disk that stays full or broken must not stop uploads, so no failure to save the journal counts
 //! here. Upkeep tries again and reports it, and the cloud can be asked again.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use cellsync_protocol::v2::{self, Frame, Scope, Write, WriteId};
+use cellsync_protocol::v2::{self, ConflictCheck, Frame, Scope, Write, WriteId};
 use cellsync_protocol::{MAX_FRAME_WRITES, PackedVectors, StreamId, capture_id};
 use cellsync_sync::{Findings, Statuses};
 
@@ -19,6 +20,8 @@ use crate::{Refused, Result};
 const MAX_FAILED_READS: u32 = 16;
 /// About what a delete takes in a frame, beside its key.
 const DELETE_BYTES: usize = 8;
+/// The same for a write in a check, if it has a stream of its own.
+const CHECKED_BYTES: usize = 20;
 
 /// Makes the times of all writes so far final, and gives each add its entry in the journal.
 pub fn finalize(core: &Core) {
@@ -113,6 +116,22 @@ fn read_adds(core: &Core, region: &str, run: &[Slot]) -> Result<(Vec<Write>, Vec
         writes.push(Write { key: original.key, time: slot.time, payload: Some(original.payload) });
     }
     Ok((writes, values))
+}
+
+/// See [`cellsync_sync::Tablet::next_check`]. A write that can no longer be read is passed over.
+pub fn next_check(core: &Core, bytes: usize) -> Result<(Vec<WriteId>, ConflictCheck)> {
+    let mut writes = core.context.table.lock().unchecked();
+    let (mut keys, mut count, mut taken) = (BTreeSet::new(), 0, 0);
+    while let Some(&WriteId { stream, seq }) = writes.get(count).filter(|_| taken <= bytes) {
+        if let Some(frame) = make_frame(core, stream, seq..seq + 1, 0)? {
+            taken += frame.writes[0].key.len() + CHECKED_BYTES;
+            keys.extend(frame.writes.into_iter().map(|write| write.key));
+        }
+        count += 1;
+    }
+    writes.truncate(count);
+    let check = core.context.table.lock().check_of(&writes, Vec::from_iter(keys));
+    Ok((writes, check))
 }
 
 /// Takes a survey, which dates writes.

@@ -3,11 +3,8 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_protocol::StreamId;
-use cellsync_protocol::v2::{Receipt, SeqSet, Timestamp};
-use cellsync_sync::Statuses;
+use cellsync_protocol::v2::{Receipt, Timestamp};
 
-use super::dating::EARLIEST_TIME;
 use super::writes::only;
 use super::{LogName, Slot, Table, WriteState, Writes};
 
@@ -30,91 +27,12 @@ impl Table {
         }
     }
 
-    fn count_loser(&mut self, log: LogName<&str>, number: u64) {
+    pub(super) fn count_loser(&mut self, log: LogName<&str>, number: u64) {
         let writes = self.log_mut(log);
         if writes.notes.overruled.insert(number) {
             writes.unsaved.insert(only(number));
             self.heard.edit().overruled_writes += 1;
             tracing::warn!("a write has lost to one that the device didn't know of");
-        }
-    }
-
-    /// Takes the `highest` time that the cloud has of the device's name, which may be another folder's.
-    /// Only the reply to an upload tells of some losers, so an earlier write is sent until one has come.
-    pub(super) fn note_rival(&mut self, highest: u64) {
-        let has_it = |(_, log): (_, &Writes)| {
-            log.slots.binary_search_by_key(&highest, |it| log.shifts.apply(it.time)).is_ok()
-                || log.notes.lifted.values().any(|&time| time == highest)
-        };
-        if highest < EARLIEST_TIME || self.logs().any(has_it) {
-            return;
-        }
-        let mut earlier = Vec::new();
-        for (_, log) in self.logs() {
-            let slots = log.unconfirmed.iter().flat_map(|numbers| log.within(numbers.clone()));
-            let slots = slots.take_while(|slot| log.time_of(slot) < highest);
-            earlier.extend(slots.map(|slot| log.write_id(slot)));
-        }
-        for id in earlier {
-            if self.heard.unjudged.get(&id.stream).is_none_or(|seqs| !seqs.contains(id.seq)) {
-                self.heard.edit().unjudged.entry(id.stream).or_default().insert(only(id.seq));
-            }
-        }
-    }
-
-    /// See [`cellsync_sync::Tablet::note_judged`].
-    pub fn note_judged(&mut self, writes: &[(StreamId, SeqSet)]) {
-        if self.heard.unjudged.is_empty() {
-            return;
-        }
-        let kept = BTreeSet::from_iter(self.streams().iter().map(|stream| stream.id));
-        let unjudged = &mut self.heard.edit_lazily().unjudged;
-        for (stream, judged) in writes {
-            if let Some(seqs) = unjudged.get_mut(stream) {
-                *seqs = seqs.ranges().flat_map(|seqs| judged.missing(seqs)).collect();
-            }
-        }
-        unjudged.retain(|stream, seqs| kept.contains(stream) && seqs.last().is_some());
-    }
-
-    /// The writes of a stream that are yet to be judged, and can be sent again.
-    pub(super) fn unjudged(&self, stream: StreamId) -> SeqSet {
-        let mut sendable = SeqSet::default();
-        for seqs in self.heard.unjudged.get(&stream).iter().flat_map(|seqs| seqs.ranges()) {
-            for (_, log) in self.logs() {
-                let slots =
-                    log.positions_in(stream, seqs.clone()).into_iter().map(|at| &log.slots[at]);
-                for slot in slots.filter(|it| !it.is_expired && log.is_confirmed(it.number)) {
-                    if log.fault(slot.number).is_none()
-                        && !log.notes.refusals.contains_key(&slot.number)
-                    {
-                        sendable.insert(only(log.write_id(slot).seq));
-                    }
-                }
-            }
-        }
-        sendable
-    }
-
-    /// Counts those of an upload's beaten writes that the device hasn't replaced itself.
-    pub fn take_overruled(&mut self, statuses: &Statuses) {
-        let mut beaten = Vec::new();
-        for (stream, status) in statuses {
-            for seqs in status.overruled.iter().flat_map(|seqs| seqs.ranges()) {
-                for (_, log) in self.logs() {
-                    let positions = log.positions_in(*stream, seqs.clone()).into_iter();
-                    beaten.extend(positions.map(|at| log.write_id(&log.slots[at])));
-                }
-            }
-        }
-        for id in beaten {
-            let Some((log, _, [slot, ..])) = self.run_from(id) else { continue };
-            let is_later =
-                |(_, log): (_, &Writes)| log.newest(slot.key).is_some_and(|it| it.time > slot.time);
-            if slot.state != WriteState::Replaced && !self.logs().any(is_later) {
-                let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
-                self.count_loser(log.map(String::as_str), number);
-            }
         }
     }
 

@@ -40,7 +40,7 @@ pub(super) fn among(set: &RangeSet<u64>, numbers: &Range<u64>) -> Vec<Range<u64>
 
 impl Writes {
     /// The unconfirmed writes among `numbers`, less those that the cloud has refused.
-    fn wanted(&self, numbers: &Range<u64>) -> RangeSet<u64> {
+    pub(super) fn wanted(&self, numbers: &Range<u64>) -> RangeSet<u64> {
         let mut wanted = RangeSet::from_iter(among(&self.unconfirmed, numbers));
         self.notes
             .refusals
@@ -143,9 +143,6 @@ impl Table {
         }
         let mut streams = Vec::from_iter(streams.into_values());
         streams.sort_by_key(|(time, _)| *time);
-        if streams.iter().all(|(_, stream)| stream.unsent.last().is_none()) {
-            streams.iter_mut().for_each(|(_, stream)| stream.unsent = self.unjudged(stream.id));
-        }
         let finish = |(_, it): (u64, cellsync_sync::Stream)| cellsync_sync::Stream {
             last_final: it.last_final.min(it.last),
             ..it

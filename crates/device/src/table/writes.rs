@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::Moment;
 use super::held::Confirmations;
 use super::spans::Shifts;
-use crate::Refused;
 use crate::log::{Fault, Location, Stream};
+use crate::{Conflict, Refused};
 
 /// Where a write stands on the device. Whether the cloud has it is another matter. The journal stores
 /// the position of a variant, so a new one goes last.
@@ -115,6 +115,8 @@ pub struct Notes {
     /// The times of the writes that were [lifted](super::lifts).
     #[cbor(n(4), default)]
     pub lifted: BTreeMap<u64, u64>,
+    #[cbor(n(5), default)]
+    pub conflicts: BTreeMap<u64, Conflict>,
 }
 
 impl Notes {
@@ -126,6 +128,7 @@ impl Notes {
             deletions: part(&self.deletions, &numbers),
             failures: part(&self.failures, &numbers),
             refusals: part(&self.refusals, &numbers),
+            conflicts: part(&self.conflicts, &numbers),
             lifted: part(&self.lifted, &numbers),
             overruled: self.overruled.range(numbers).copied().collect(),
         }
@@ -137,6 +140,7 @@ impl Notes {
         self.refusals.extend(other.refusals);
         self.overruled.extend(other.overruled);
         self.lifted.extend(other.lifted);
+        self.conflicts.extend(other.conflicts);
     }
 }
 
@@ -363,6 +367,7 @@ impl Writes {
         self.unconfirmed.remove(numbers.clone());
         self.pending.remove(numbers.clone());
         self.notes.failures.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+        self.notes.conflicts.extract_if(numbers.clone(), |_, _| true).for_each(drop);
         self.notes.refusals.extract_if(numbers, |_, _| true).for_each(drop);
     }
 

@@ -8,7 +8,9 @@ use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::write::list;
-use super::{Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId};
+use super::{
+    Conflict, ConflictCheck, Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId,
+};
 use crate::{Collection, Kind, PackedVectors, StreamId, WireError};
 
 /// The start of an upload. No list in it is longer than [`crate::MAX_UPLOAD_STREAMS`].
@@ -43,7 +45,7 @@ pub struct UploadHead {
     #[n(7)]
     pub time_floor: Option<u64>,
     /// If a region has a write of the device with a higher time, another folder may have overruled
-    /// the frames' writes, and the reply should say which.
+    /// the frames' writes, and the reply should say which. Only release 0.4.0 sends it.
     #[n(8)]
     pub uncontested_time: Option<u64>,
     /// Whether the reply should have [`StreamStatus::is_held`].
@@ -52,6 +54,9 @@ pub struct UploadHead {
     /// There is none unless the frames have writes from before a restore that has lost some.
     #[n(10)]
     pub resent: Option<Resent>,
+    /// Asks for [`UploadReply::conflicts`].
+    #[n(11)]
+    pub check: Option<ConflictCheck>,
 }
 
 /// What only the device still knows of writes that a restore has lost.
@@ -215,6 +220,14 @@ pub struct UploadReply {
     /// It has these if the upload had [`UploadHead::dates`].
     #[n(7)]
     pub clues: Option<Clues>,
+    /// For each of the standing's witnesses, a slot after which its region has logged only writes of
+    /// the streams that were asked about, as far as the device's go. Release 0.4.0 doesn't say.
+    #[n(8)]
+    pub others_slots: Option<Vec<u64>>,
+    /// The answer to [`UploadHead::check`], which the back office can list by then. There is none if
+    /// the device should ask again later.
+    #[n(9)]
+    pub conflicts: Option<Vec<Conflict>>,
 }
 
 /// What the cloud knows of a name's past that helps to date its opens.

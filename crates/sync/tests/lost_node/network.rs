@@ -225,6 +225,8 @@ impl Network {
             shifts: None,
             is_floor_used: None,
             clues: None,
+            others_slots: None,
+            conflicts: None,
         });
         Deferred { status: 200, headers, body }
     }

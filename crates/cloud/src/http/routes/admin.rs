@@ -4,12 +4,13 @@ use axum::middleware::from_fn;
 use axum::routing::{delete, get, post, put};
 
 use super::{ADMIN, READ, RouteBuilder, Table};
-use crate::http::{devices, feed, keys, lookup, operate, page, regions, search};
+use crate::http::{conflicts, devices, feed, keys, lookup, operate, page, regions, search};
 
 pub(super) fn table(serve: &RouteBuilder) -> Table {
     let captures = serve.here(READ, get(feed::captures));
     let search = serve.at_writer(READ, post(regions::search));
     let lookup = serve.at_writer(READ, post(lookup::look_up));
+    let conflicts = serve.here(READ, get(conflicts::list));
     let fleet = serve.with_key(serve.large("status", serve.here(READ, get(page::fleet))));
     vec![
         ("/healthz", get(operate::health)),
@@ -28,6 +29,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/v1/regions/{region}/promote", serve.long(serve.once(post(feed::promote)))),
         ("/v1/regions/{region}/captures/ack", serve.here(ADMIN, post(feed::acknowledge))),
         ("/v1/regions/{region}/captures/lookup?encoding", serve.large("lookup", lookup)),
+        ("/v1/regions/{region}/conflicts?after", serve.large("lookup", conflicts)),
         ("/v1/regions/{region}/changes", serve.once(post(regions::change))),
         ("/v1/regions/{region}/captures?after&skip&limit&encoding", serve.large("feed", captures)),
         ("/v1/regions/{region}/records/{*id}", serve.at_writer(READ, get(regions::record))),

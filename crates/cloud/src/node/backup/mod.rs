@@ -359,6 +359,8 @@ impl Copier<'_> {
             sleep(PAUSE).await;
         }
         self.read_feed_notes(&log).await?;
+        let conflicts = self.folder(format!("{log}/conflicts"), Content::Sealed).await?;
+        self.note_obsolete(conflicts.only_copied());
         let copy_referred = || async {
             let marks = self.list_named_after_slots(&log, "marks").await?;
             self.copy_new(&marks, Content::Sealed).await?;

@@ -1,5 +1,6 @@
 //! One name's writes take effect in the order in which they were made, whatever its folders' calendars say.
 
+mod conflicts;
 mod dates;
 
 use object_store::{ObjectStore, ObjectStoreExt};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::conflicts::assert_later_wins_or_is_listed;
 use super::*;
 use crate::link::carries_writes;
 
@@ -247,17 +248,19 @@ async fn a_loser_to_a_held_add_is_counted_though_its_reply_is_lost() {
 
 #[tokio::test(start_paused = true)]
 async fn a_correction_wins_though_its_slow_calendar_is_set_right_across_a_reboot() {
-    correct_under_a_slow_calendar(Duration::ZERO).await;
+    let (_site, tablet) = correct_under_a_slow_calendar(Duration::ZERO).await;
+    assert_eq!(own(&tablet), set([200]), "the correction has lost");
 }
 
-/// An open bug: disk, clocks and cloud are just as for a tablet that was lost before the add.
+/// Disk, clocks and cloud are just as for a tablet that was lost before the add.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the correction has lost")]
-async fn a_correction_wins_though_its_slow_calendar_showed_a_time_at_which_it_could_have_run() {
-    correct_under_a_slow_calendar(Duration::from_hours(72)).await;
+async fn a_correction_wins_or_is_listed_if_its_slow_calendar_showed_a_time_at_which_it_could_have_run()
+ {
+    let (site, tablet) = correct_under_a_slow_calendar(Duration::from_hours(72)).await;
+    assert_later_wins_or_is_listed(&site, &tablet, 200, true).await;
 }
 
-async fn correct_under_a_slow_calendar(since_enrolment: Duration) {
+async fn correct_under_a_slow_calendar(since_enrolment: Duration) -> (Site, Tablet) {
     let site = Site::new("share").await;
     let first = site.tablet().await;
     advance(since_enrolment).await;
@@ -269,7 +272,7 @@ async fn correct_under_a_slow_calendar(since_enrolment: Duration) {
     let tablet = with_calendar(tablet, 0);
     let overruled = tablet.sync().await.overruled_writes;
     assert_eq!(overruled > 0, own(&tablet) != set([200]));
-    assert_eq!(own(&tablet), set([200]), "the correction has lost");
+    (site, tablet)
 }
 
 /// A cloud whose store's time is a day ahead and whose node has been set right, and its tablet.
@@ -347,18 +350,19 @@ async fn a_slow_tablets_correction_wins_in_a_store_that_began_behind() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_tablet_that_is_seconds_off_does_not_beat_its_replacement_at_a_slow_node() {
     for seconds in [5, -5, 50] {
-        lose_a_tablet_at_a_slow_node(seconds).await;
+        let (_site, lost) = lose_a_tablet_at_a_slow_node(seconds).await;
+        assert_eq!(own(&lost), set([200]), "the lost tablet has won: {seconds}");
     }
 }
 
-/// An open bug: its calendar may be right, and show an outage that the store's time has missed.
+/// Its calendar may be right, and show an outage that the store's time has missed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost tablet has won")]
-async fn a_lost_tablet_that_is_an_hour_fast_does_not_beat_its_replacement_at_a_slow_node() {
-    lose_a_tablet_at_a_slow_node(3600).await;
+async fn a_lost_tablet_that_is_an_hour_fast_loses_or_is_listed_at_a_slow_node() {
+    let (site, lost) = lose_a_tablet_at_a_slow_node(3600).await;
+    assert_later_wins_or_is_listed(&site, &lost, 200, false).await;
 }
 
-async fn lose_a_tablet_at_a_slow_node(seconds_fast: i64) {
+async fn lose_a_tablet_at_a_slow_node(seconds_fast: i64) -> (Site, Tablet) {
     let mut site = Site::new("share").await;
     let slow = Arc::new(Shifted(site.clock.clone(), -300_000));
     site.restart_node_under(slow.clone()).await;
@@ -377,22 +381,24 @@ async fn lose_a_tablet_at_a_slow_node(seconds_fast: i64) {
     // At once, so that the store's time misses nothing.
     site.restart_node_under(slow).await;
     lost.sync().await;
-    assert_eq!(own(&lost), set([200]), "the lost tablet has won: {seconds_fast}");
+    (site, lost)
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead() {
-    lose_a_tablet_in_a_store_that_is_ahead(false).await;
+    let (_site, lost) = lose_a_tablet_in_a_store_that_is_ahead(false).await;
+    assert_eq!(own(&lost), set([99, 200]), "the lost tablet has won");
 }
 
-/// An open bug: the node can't tell that the store's time has missed no outage before its start.
+/// The node can't tell that the store's time has missed no outage before its start.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost tablet has won")]
-async fn a_lost_tablet_does_not_beat_its_replacement_in_a_store_that_is_ahead_across_a_restart() {
-    lose_a_tablet_in_a_store_that_is_ahead(true).await;
+async fn a_lost_tablet_loses_or_is_listed_in_a_store_that_is_ahead_across_a_restart() {
+    let (site, lost) = lose_a_tablet_in_a_store_that_is_ahead(true).await;
+    assert!(own(&lost).contains(&99));
+    assert_later_wins_or_is_listed(&site, &lost, 200, false).await;
 }
 
-async fn lose_a_tablet_in_a_store_that_is_ahead(node_restarts: bool) {
+async fn lose_a_tablet_in_a_store_that_is_ahead(node_restarts: bool) -> (Site, Tablet) {
     let (mut site, lost) = begun_ahead().await;
     lost.add([100]);
     advance(MINUTE).await;
@@ -404,7 +410,7 @@ async fn lose_a_tablet_in_a_store_that_is_ahead(node_restarts: bool) {
     }
     advance(MINUTE).await;
     lost.sync().await;
-    assert_eq!(own(&lost), set([99, 200]), "the lost tablet has won");
+    (site, lost)
 }
 
 #[tokio::test(start_paused = true)]
@@ -539,10 +545,9 @@ async fn a_bundle_does_not_raise_the_writes_that_came_before_it() {
     assert_eq!(own(&found), set([100]));
 }
 
-/// An open bug: disk, clocks and cloud are just as for a new image whose calendar has since jumped ahead.
+/// Disk, clocks and cloud are just as for a new image whose calendar has since jumped ahead.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost tablet has won")]
-async fn a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement() {
+async fn a_steadily_fast_tablet_that_never_synced_loses_or_is_listed() {
     let site = Site::new("share").await;
     let lost = reopen(site.tablet().await, 10, true);
     lost.engine.delete(&["t/100"]).unwrap();
@@ -553,7 +558,7 @@ async fn a_steadily_fast_tablet_that_never_synced_does_not_beat_its_replacement(
     advance(MINUTE).await;
     let found = reopen(lost, 10, true);
     found.sync().await;
-    assert_eq!(own(&found), set([100]), "the lost tablet has won");
+    assert_later_wins_or_is_listed(&site, &found, 100, false).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -649,9 +654,7 @@ async fn a_loser_is_counted_though_its_folder_sends_a_later_write_first() {
     }
 }
 
-/// An open bug: the folder never hears of a time that isn't its own.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loser isn't counted")]
 async fn a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_lost() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
@@ -669,9 +672,7 @@ async fn a_loser_is_counted_though_a_later_write_goes_with_it_and_the_reply_is_l
     assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
 }
 
-/// An open bug: the survey confirms the write, as it does those of a restored folder.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loser isn't counted")]
 async fn a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hears_of_the_winner() {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;

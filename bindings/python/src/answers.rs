@@ -179,7 +179,7 @@ impl Exported {
 }
 
 /// A write that has met another to its id, which the device didn't know of.
-#[pyclass(frozen, get_all, skip_from_py_object, module = "cellsync")]
+#[pyclass(frozen, get_all, module = "cellsync")]
 #[derive(Clone)]
 pub struct Conflict {
     id: String,

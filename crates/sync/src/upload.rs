@@ -210,7 +210,12 @@ impl<T: Tablet> Syncer<T> {
             return Ok(());
         };
         let questions = carried.questions().collect();
-        let head = UploadHead { questions, asks_mode: Some(true), ..Default::default() };
+        let head = UploadHead {
+            questions,
+            asks_mode: Some(true),
+            asks_others: Some(true),
+            ..Default::default()
+        };
         let destination = destination.clone();
         let answer = self.ask(uploads, &destination, head, budget).await;
         if answer.as_ref().is_err_and(|it| !matches!(it, Failure::Cut(_) | Failure::Budget)) {

@@ -54,8 +54,11 @@ pub struct UploadHead {
     /// There is none unless the frames have writes from before a restore that has lost some.
     #[n(10)]
     pub resent: Option<Resent>,
-    /// Asks for [`UploadReply::conflicts`].
+    /// Whether the reply should have [`UploadReply::others_slots`].
     #[n(11)]
+    pub asks_others: Option<bool>,
+    /// Asks for [`UploadReply::conflicts`].
+    #[n(12)]
     pub check: Option<ConflictCheck>,
 }
 

@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{ErrorKind, SyncOptions};
-use cellsync_cloud::api::Written;
+use cellsync::{Conflict, ErrorKind, SyncOptions};
+use cellsync_cloud::api::{ConflictPage, Written};
 use cellsync_host::MemoryDisk;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use self::times::{Open, Times};
 use super::Run;
@@ -44,6 +44,8 @@ struct Folder {
     unsynced: WriteSet,
     /// How many writes its status counted as overruled at its last sync.
     overruled: u64,
+    /// All that it may have heard of before its `unsynced` writes. A poll may be held past its sync.
+    may_have_heard: WriteSet,
 }
 
 struct Race<'a> {
@@ -55,6 +57,8 @@ struct Race<'a> {
     /// The regions that are or have been the tablet's first.
     write_regions: BTreeSet<&'static str>,
     times: Times,
+    /// The writes of all the folders.
+    by_folders: WriteSet,
 }
 
 impl Run {
@@ -77,6 +81,7 @@ impl Run {
             backups: Vec::new(),
             write_regions,
             times: Times::default(),
+            by_folders: WriteSet::new(),
         };
         for _ in 0..sim.range(30..90) {
             race.step().await?;
@@ -94,6 +99,10 @@ impl Race<'_> {
         let sim = self.run.world.sim.clone();
         // Calendars can't order two writes of one millisecond.
         tokio::time::sleep(Duration::from_millis(1)).await;
+        for folder in self.folders.iter_mut().filter(|it| it.has_surveyed && it.unsynced.is_empty())
+        {
+            folder.may_have_heard = self.order.logged();
+        }
         let copy = sim.range(0..self.folders.len() as u64) as usize;
         let (tablet, folder) = (&mut self.run.tablets[copy], &mut self.folders[copy]);
         match sim.range(0..26) {
@@ -185,6 +194,7 @@ impl Race<'_> {
         folder.writes.insert(write, tag.map(|_| home));
         self.times.note_write(write, world.sim.elapsed(), (!folder.has_surveyed).then_some(open));
         folder.known.insert(write);
+        self.by_folders.insert(write);
         if tag.is_none() {
             folder.standing.values_mut().for_each(|ids| _ = ids.remove(&id));
         }
@@ -228,7 +238,8 @@ impl Race<'_> {
         Ok(())
     }
 
-    /// Syncs a copy. It then shows what the cloud has, and has counted each new write that lost.
+    /// Syncs a copy. It then shows what the cloud has, has counted each new write that lost, and
+    /// has listed each conflict.
     async fn sync(&mut self, copy: usize) -> Result<()> {
         let (open, began) = (self.open(copy), self.run.world.sim.elapsed());
         let (sim, tablet) = (self.run.world.sim.clone(), &mut self.run.tablets[copy]);
@@ -296,6 +307,35 @@ impl Race<'_> {
             counted <= contested,
             "{counted} writes are overruled, but {contested} have a rival"
         );
+        for (id, &(write, home)) in &last_new {
+            self.check_is_listed(copy, (id, write, home), &status.conflicts).await?;
+        }
+        Ok(())
+    }
+
+    /// If a copy's new write has met another folder's that it hadn't heard of, both sides must be told.
+    async fn check_is_listed(
+        &self,
+        copy: usize,
+        (id, write, home): (&str, usize, Option<&str>),
+        shown: &[Conflict],
+    ) -> Result<()> {
+        let (folder, is_add) = (&self.folders[copy], |it| self.order.get(it).1.is_some());
+        for &region in self.write_regions.iter().filter(|&&it| home.is_none_or(|home| home == it)) {
+            let mut others = self.order.logged_in(&[region]);
+            others.retain(|it| self.order.get(*it).0 == id && !folder.writes.contains_key(it));
+            // Two deletes agree.
+            if (&others - &folder.may_have_heard).is_disjoint(&self.by_folders)
+                || !(is_add(write) || others.iter().all(|&it| is_add(it)))
+            {
+                continue;
+            }
+            ensure!(shown.iter().any(|it| it.id == id), "the app isn't told of {id}'s conflict");
+            let path = format!("regions/{region}/conflicts");
+            let page = self.run.admin.call::<ConflictPage>("GET", &path, Value::Null).await;
+            let is_listed = page.required()?.conflicts.iter().any(|it| it.id == id);
+            ensure!(is_listed, "{region} doesn't list {id}'s conflict");
+        }
         Ok(())
     }
 

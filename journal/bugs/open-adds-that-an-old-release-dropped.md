@@ -1,4 +1,4 @@
-# An upgrade doubles, or never sends, captures that a release before 0.2.0 had dropped
+# An upgrade doubled, or never sent, captures that a release before 0.2.0 had dropped
 
 **Found by** a review of what had left the known issues without a fix.
 
@@ -6,15 +6,13 @@
 
 ## Dropped in the last week
 
-1. The adds had arrived, and the reply was lost. They must not be sent.
-2. They had not arrived. They must be sent.
+Such adds must be sent unless they had arrived with their reply lost. The folder and the mark are the same either way, and the conversion sent them all.
 
-The folder and the mark are the same in both. The test of the first has the very input of `adds_that_an_open_dropped_in_the_middle_of_a_stream_are_sent_under_new_ids`, which demands the opposite. The conversion sends them, as a double does less harm than a loss.
+**Fix.** Before it sends any, the tablet asks which of them the region's log has, much as 0.2.0 [did in sync format 1](written-off-in-mid-stream.md). One that has arrived gets its first id back, and the receipts are read again, as it has missed them.
 
-While the region's log still has those slots, the cloud could tell. 0.2.0 [asked it about each add](written-off-in-mid-stream.md), in sync format 1. That was not brought back, as format 2 has no such question.
-A folder that syncs once under 0.2.0 on its way gets that answer. Once a held capture is erased, nobody can tell.
+**Tests.** `adds_that_had_arrived_unconfirmed_when_an_open_dropped_them_are_not_sent_again`, and `dropped_captures_that_had_arrived_are_found_again_and_not_sent_twice`, which edits a copy of a frozen ledger.
 
-**Test,** expected to fail: `adds_that_had_arrived_unconfirmed_when_an_open_dropped_them_are_not_sent_again`.
+**Cost.** A request for up to 256 adds. One whose slot the log has erased is still sent, as a double does less harm than a loss. So are all of them behind a node of 0.4.0.
 
 ## Dropped longer ago
 
@@ -22,10 +20,10 @@ A folder that syncs once under 0.2.0 on its way gets that answer. Once a held ca
 2. They were dropped unsent. They must be sent.
 
 The old release's report of the loss lasts a week, so the ledgers are the same. An erased held capture leaves no trace, so the stores are too. The first is what every sound tablet looks like, so they are not sent.
-Sending them [was built twice](written-off-long-ago.md), and [doubled thousands of sound tablets' captures](upgrade-took-back-sound-writes.md).
+Sending them [was built twice](written-off-long-ago.md), and [doubled thousands of sound tablets' captures](upgrade-took-back-sound-writes.md). An independent reader agreed that nothing tells the two apart for held captures that the cloud has erased.
 
-**Test,** expected to fail: `adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_sent`.
+**Report.** `verify` names a folder that has such adds, before its conversion and until they expire after it. So it also names a sound folder of those releases whose log still has expired adds.
+
+**Tests.** `adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify` and `verify_names_a_folder_whose_captures_may_have_been_dropped_long_ago`.
 
 A retry with two missing segments [may be doubled too](../converting-a-folder.md#what-is-left), and no test shows that.
-
-**An independent reader** found that a fix is impossible only for held captures that the cloud has erased. For the last week's adds, format 2 could ask what 0.2.0's inquiry asked. That is not built.

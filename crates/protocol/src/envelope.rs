@@ -47,6 +47,8 @@ pub enum Kind {
     UploadLength = 27,
     Heartbeat = 28,
     Proof = 29,
+    Doubts = 30,
+    DoubtsReply = 31,
 }
 
 impl Kind {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use cellsync_codec::Key;
-use cellsync_protocol::v2::{Receipt, Timestamp};
+use cellsync_protocol::v2::{IdCheck, Receipt, Timestamp};
 use cellsync_store::Result;
 
 use super::storage::{Blobs, Edits, Entry, Tree, decode_cbor, encode_cbor};
@@ -115,7 +115,7 @@ pub async fn highest_times(blobs: &Blobs, tree: &Tree, through: u64) -> Result<B
 /// The highest timestamps among some of a device's receipts, which are read from the last backwards.
 #[derive(Default)]
 struct LaterReceipts {
-    winners: BTreeMap<u64, Timestamp>,
+    winners: BTreeMap<(u64, Option<IdCheck>), Timestamp>,
     cleared: Option<Timestamp>,
 }
 
@@ -128,11 +128,12 @@ impl LaterReceipts {
         let mut is_kept = vec![true; receipts.len()];
         for (at, receipt) in receipts.iter().enumerate().rev() {
             match *receipt {
-                Receipt::Winner { key, timestamp, .. } => {
+                Receipt::Winner { key, timestamp, check, .. } => {
+                    let later = |check| self.winners.get(&(key, check)).copied();
                     let is_highest =
-                        Some(timestamp) > self.winners.get(&key).copied().max(self.cleared);
+                        Some(timestamp) > later(check).max(later(None)).max(self.cleared);
                     if is_highest {
-                        self.winners.insert(key, timestamp);
+                        self.winners.insert((key, check), timestamp);
                     }
                     is_kept[at] =
                         is_highest || matches!(receipts[..at].last(), Some(Receipt::Lost { .. }));

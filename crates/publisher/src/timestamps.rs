@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::Key;
 use cellsync_protocol::split_capture_id;
-use cellsync_protocol::v2::{Receipt, Timestamp, VectorHash};
+use cellsync_protocol::v2::{IdCheck, Receipt, Timestamp, VectorHash};
 use cellsync_store::Result;
 use minicbor::{Decode, Encode};
 
 use super::Publication;
-use super::snapshot::IdHash;
 use super::storage::{Blobs, Tree, decode_cbor};
 
 /// Names an entry of the tree of timestamps.
@@ -47,17 +46,6 @@ impl From<CaptureKey> for u128 {
 impl From<u128> for CaptureKey {
     fn from(key: u128) -> CaptureKey {
         CaptureKey { device: Key((key >> 64) as u64), id: Key(key as u64) }
-    }
-}
-
-/// Tells apart one device's ids that have the same key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
-#[cbor(transparent)]
-pub struct IdCheck(u32);
-
-impl IdCheck {
-    pub fn of(id: &str) -> IdCheck {
-        IdCheck(IdHash::of(id).0 as u32)
     }
 }
 
@@ -147,8 +135,8 @@ impl IdState {
     }
 
     pub fn receipt(self, id: Key) -> Receipt {
-        let IdState { winner: timestamp, vector, is_promotion, .. } = self;
-        Receipt::Winner { key: id.0, timestamp, vector, is_promotion }
+        let IdState { winner: timestamp, vector, is_promotion, owner: check, .. } = self;
+        Receipt::Winner { key: id.0, timestamp, vector, is_promotion, check }
     }
 }
 

@@ -95,7 +95,7 @@ mod tests {
 
     fn winner(key: u64, time: u64, is_live: bool) -> Receipt {
         let (timestamp, vector) = (Timestamp::of_cloud(time), is_live.then_some(VectorHash(time)));
-        Receipt::Winner { key, timestamp, vector, is_promotion: false }
+        Receipt::Winner { key, timestamp, vector, is_promotion: false, check: None }
     }
 
     #[test]

@@ -165,6 +165,15 @@ impl Replica {
         self.note.pending.as_ref()
     }
 
+    /// Gives up its version, so that the next step is a first download.
+    pub fn forget_version(&mut self) -> Result<()> {
+        let note = Note { manifest: None, pending: None, ..self.note.clone() };
+        self.index.begin().commit(&note.encode())?;
+        self.index.set_loading(true);
+        self.note = note;
+        Ok(())
+    }
+
     /// Starts a step, or takes it up again. One that leads backwards is refused.
     pub fn begin(&mut self, step: Step) -> Result<Download> {
         self.check_direction(&step)?;

@@ -9,6 +9,9 @@ use cellsync_protocol::{
 
 use crate::reply::STALE;
 
+/// Fewer records arrive in seconds, and aren't worth going without a version for.
+const FEWEST_FOR_FIRST_DOWNLOAD: u64 = 1000;
+
 /// Where a region's downloads stand.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Cursor {
@@ -55,6 +58,13 @@ impl Cursor {
             health,
             receipts_of: self.receipts_of.filter(|_| needs_vouching),
         }
+    }
+
+    /// Whether the region holds an empty version, and should give that up to get `target` by a first
+    /// download, which is searched as it comes.
+    pub fn should_start_over(&self, target: &Manifest) -> bool {
+        self.manifest.as_ref().is_some_and(|held| held.count == 0 && held.version < target.version)
+            && target.count >= FEWEST_FOR_FIRST_DOWNLOAD
     }
 
     /// The step to finish before any poll.

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cellsync_protocol::v2::{Health, Poll, PollReply, Standing, seal};
+use cellsync_protocol::v2::{Doubt, Health, Poll, PollReply, Standing, seal};
 use cellsync_protocol::{MAX_ERROR_BYTES, Next, Route, Step, routes};
 use cellsync_replica::FirstRecords;
 use tokio::sync::OwnedMutexGuard;
@@ -27,6 +27,8 @@ const TURN_TIME: Duration = Duration::from_secs(15);
 const HELD_REPLY_LIFE: Duration = Duration::from_secs(2);
 /// What a turn gets in any case, so that it gains ground however slow the link or the cloud is.
 const LEAST_TURN_BYTES: u64 = 16 << 10;
+/// What the poorest link carries in one request.
+const DOUBTS_BYTES: usize = 4 << 10;
 
 /// The steps that are between two turns, by region.
 pub type Downloads<R> = BTreeMap<Arc<str>, (Step, <R as Region>::Download)>;
@@ -162,6 +164,9 @@ impl<T: Tablet> Syncer<T> {
         turn.lane().wait(self.link.ready_for_downloads()).await;
         let began = Instant::now();
         let mut outcome = self.download_in(&mut turn, region, held).await;
+        if let Err(Failure::Local(_)) = outcome {
+            region.note_stuck();
+        }
         let first = turn.first_records(region);
         if let Err(failure) = &outcome
             && let Some(order) = self.order_after(region, failure, began, first, budget).await
@@ -341,6 +346,14 @@ impl<T: Tablet> Syncer<T> {
         let is_in_step = match decision {
             Decision::Step(step) => {
                 region.note_head(head);
+                // The cloud serves a former region only to a device that holds a version of it.
+                if cursor.should_start_over(&step.target)
+                    && standing.regions.iter().any(|name| **name == **region.name())
+                    && self.offload_in(turn, region, |_, region| region.forget_version()).await
+                {
+                    // Only a poll that names no version gets the filter of the first records.
+                    return Ok(Outcome::default());
+                }
                 let goal = self.goal(&**region).map_or(head, |goal| goal.min(head));
                 self.goals.lock().insert(region.name().clone(), goal);
                 let reaches_head = step.target.version >= head;
@@ -357,6 +370,12 @@ impl<T: Tablet> Syncer<T> {
             Decision::InStep => true,
         };
         if is_in_step {
+            // No delete waits for this, and settling would let those adds expire.
+            if region.has_doubts(Doubt::IsHeld) {
+                Box::pin(self.ask_about_doubts(region, Doubt::IsHeld, DOUBTS_BYTES, &turn.budget))
+                    .await?;
+                return Ok(Outcome::default());
+            }
             region.settle(head, cursor.confirmed, keep_captures);
             self.tablet.note(Contact::InStep(region.name(), named_ms));
         }

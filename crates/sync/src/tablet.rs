@@ -8,7 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Date, Download, Frame, Health, Refusal, Resent, SeqSet, Standing, StreamStatus, Witness,
+    Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet, Standing, StreamStatus, Witness,
+    WriteId,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
@@ -212,6 +213,14 @@ pub trait Region: Send + Sync + 'static {
     /// Learns the cloud's newest version, before a step towards it. Quick.
     fn note_head(&self, _head: u64) {}
 
+    /// Gives up its version, so that its next step is a first download, and says whether it could.
+    fn forget_version(&self) -> bool {
+        false
+    }
+
+    /// Learns that a fault of the device's own has kept it from the cloud's news. Quick.
+    fn note_stuck(&self) {}
+
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
 
@@ -254,6 +263,19 @@ pub trait Region: Send + Sync + 'static {
     /// Learns that it is at `head` with all its receipts. So of the adds that [`Cursor::confirmed`]
     /// stood for, the cloud holds those that are still live. It should search `keep_captures`. Quick.
     fn settle(&self, head: u64, confirmed: u64, keep_captures: u64);
+
+    /// Whether it has any [`Region::doubts`]. Quick.
+    fn has_doubts(&self, _doubt: Doubt) -> bool {
+        false
+    }
+
+    /// The write ids and the keys of up to `most` adds of which an earlier release may have been wrong.
+    fn doubts(&self, _doubt: Doubt, _most: usize) -> Result<Vec<(WriteId, String)>, LocalError> {
+        Ok(Vec::new())
+    }
+
+    /// Takes the cloud's word on some of those.
+    fn settle_doubts(&self, _doubt: Doubt, _answers: &[(WriteId, bool)]) {}
 
     /// Whether it has so many captures to let go that it shouldn't wait for a held poll's end. Quick.
     fn needs_settling(&self) -> bool {

@@ -1,15 +1,10 @@
 """A tablet is enrolled with a `first` filter before its region is imported, which the cloud allows,
-and it connects once. Then the region is imported. The tablet holds the empty version, so it takes
-the import as one ordinary step. It ignores `first`, commits nothing until the last byte, and
-meanwhile answers with no hits and `complete: true`. For 2M records at 200 kbps that is over half a
-day of link.
+and it connects once. Then the region is imported. The tablet holds the empty version. If it took
+the import as one ordinary step, it would ignore `first`, and answer with no hits and
+`complete: true` until the last byte. For 2M records at 200 kbps that is over half a day of link.
 
-The same follows for every tablet that syncs between the two halves of CHANGELOG.md's advice to
-delete old records and import them again. CASE=reimport plays that. With CASE=bundle the tablet has
-uploaded one capture to the empty region, and then passes over the region's bundle without a word.
-
-The cause: a download counts as a first one only if the replica has no manifest (`from.is_none()` in
-crates/replica/src/replica.rs and download.rs, and `poll.holds` in crates/cloud/src/http/sync.rs).
+With CASE=reimport the region has had records, which were deleted. With CASE=bundle the tablet has
+uploaded one capture to the empty region, and is then given the region's bundle.
 
 Right: a tablet with no record of a region gets it as a first download does: its `first` records
 come before the rest, and it doesn't say that an empty answer is complete. CONTROL=1 has the tablet

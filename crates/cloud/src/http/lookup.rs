@@ -5,17 +5,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cellsync_admin::{Base64, IdReport, IdState, IdWrite, LookedUp, Lookup};
+use cellsync_protocol::v2::{self, Doubt, Doubts, DoubtsReply, MAX_DOUBTS, WriteId, codes};
+use cellsync_protocol::{capture_id, routes};
 use cellsync_region::history::RawRecord;
 use cellsync_region::{KeptWrite, Standing};
-use cellsync_server::{Json, Payload, Query, Vector, parse, read_body};
+use cellsync_server::{ApiError, Json, Payload, Query, Vector, parse, read_body};
 use chrono::DateTime;
 use serde::Deserialize;
 
 use super::auth::Access;
 use super::feed::{Encoding, OTHER_BYTES, VALUE_BYTES, check_ids};
 use super::regions::caught_up;
+use super::relay::MAX_SYNC_BYTES;
+use super::sync::reply;
 use super::{Answer, RegionName, Shared};
 
 /// Enough for 10,000 of the longest ids, with every letter escaped.
@@ -73,6 +78,52 @@ pub(super) async fn look_up(
         }
     };
     Ok(cloud.compute(encode).await)
+}
+
+/// Answers a device's [`Doubts`].
+pub(super) async fn settle_doubts(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    body: Body,
+) -> Answer<Response> {
+    let body = read_body(body, MAX_SYNC_BYTES).await?;
+    let Doubts { nonce, adds, doubt } = v2::open(&body).map_err(ApiError::invalid)?;
+    if adds.len() > MAX_DOUBTS {
+        return Err(ApiError::invalid(format!("ask about {MAX_DOUBTS} adds at most")));
+    }
+    if !access.enrolment().writes(&region) {
+        let status = StatusCode::FORBIDDEN;
+        return Err(ApiError::new(status, codes::NOT_A_WRITE_REGION, routes::NEVER_FIRST));
+    }
+    let ids = Vec::from_iter(adds.iter().map(|(_, key)| capture_id(&access.device, key)));
+    let most_writes = FIRST_WRITES + WRITES_PER_ID * ids.len();
+    let dim = access.control().collection().map_or(0, |collection| collection.dim);
+    let bytes = most_writes * (dim * VALUE_BYTES + OTHER_BYTES);
+    let _room = cloud.work.reserve(&access.account(), &region, bytes).await;
+
+    let served = cloud.served(access.control(), &region)?;
+    let head = served.log().head_in_turn().await?;
+    let asked = adds.iter().map(|&(name, _)| name).zip(&ids);
+    let adds = match doubt {
+        Doubt::IsLogged => {
+            let kept = Box::pin(served.replay.kept_writes(&ids, &head, most_writes)).await?;
+            let is_logged = |&(name, id): &(WriteId, &String)| {
+                let mut captures = kept.get(id).into_iter().flatten().flat_map(|it| &it.capture);
+                captures.any(|(order, _)| order.is_of_stamped(name))
+            };
+            asked.filter(is_logged).map(|(name, _)| name).collect()
+        }
+        Doubt::IsHeld => {
+            served.publish(head.state.version).await?;
+            served.note_skipped_rollbacks(head.state.version).await?;
+            let no_records = async { Ok(Vec::new()) };
+            let found = Box::pin(served.replay.standings(&ids, &head, &served, no_records)).await?;
+            let is_held = |id: &String| found.get(id).is_some_and(|it| it.state == IdState::Held);
+            asked.filter(|(_, id)| is_held(id)).map(|(name, _)| name).collect()
+        }
+    };
+    Ok(reply(v2::seal(&DoubtsReply { nonce, adds })))
 }
 
 impl Findings {

@@ -71,9 +71,16 @@ pub fn verify(host: &Host, dir: &Path) -> Result<Vec<String>> {
     let (_lock, identity, mut faults) = identify(host, dir)?;
     let Some(identity) = identity else { return Ok(faults) };
     let (space, folder) = (space_of(&identity.collection)?, Folder::read(&*host.disk, dir)?);
-    let (_, logs, damage) = read_table(host, &folder, &identity)?;
+    let (table, logs, damage) = read_table(host, &folder, &identity)?;
     faults.extend(damage);
     for Log { region, .. } in logs {
+        if let count @ 1.. = table.home(&region).unproven_adds() {
+            faults.push(format!(
+                "a release before 0.2.0 has forgotten {count} captures that the log of region \
+                 {region} still has. They pass for uploaded and expired, but may be unsent if that \
+                 release once reported lost writes"
+            ));
+        }
         for name in if_found(host.disk.list(&folder.indexes(&region)))?.unwrap_or_default() {
             let (disk, dir) = (host.disk.clone(), folder.indexes(&region).join(&name));
             let found = match &*name {

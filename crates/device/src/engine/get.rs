@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cellsync_codec::{Key, fingerprint};
-use cellsync_protocol::split_capture_id;
+use cellsync_protocol::{capture_id, split_capture_id};
 
 use super::Core;
 use crate::log::Fault;
@@ -61,7 +61,12 @@ fn get_in(
         let Some(slot) = slot.filter(|slot| slot.is_live() || shown.version.is_some()) else {
             return Ok(Some((found, content)));
         };
-        let vector = region.read_one(slot.number)?.map(|original| original.vector);
+        let original = region.read_one(slot.number)?;
+        // So may another id of the device's.
+        if original.as_ref().is_some_and(|it| capture_id(&core.context.device, &it.key) != id) {
+            return Ok(Some((found, content)));
+        }
+        let vector = original.map(|original| original.vector);
         let state = region.state();
         if vector.is_none() && state.adds().fault(slot.number) == Some(Fault::Unreadable) {
             return Err(Error::Damaged(format!(

@@ -50,7 +50,7 @@ impl Engine {
 /// Installs a bundle.
 ///
 /// A region whose writes may have reached the cloud needs receipts that a bundle lacks: it is seeded
-/// only if it has no version yet, and claims one only after its next sync.
+/// only if it has no version yet or an empty one, and claims one only after its next sync.
 pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Result<()> {
     if matches!(core.saved.lock().access, Access::Wiping | Access::Wiped) {
         return Ok(());
@@ -67,7 +67,8 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         )));
     };
     let version = bundle.step().target.version;
-    let held = region.cursor()?.manifest.map(|manifest| manifest.held());
+    let cursor = region.cursor()?;
+    let held = cursor.manifest.as_ref().map(|manifest| manifest.held());
     let HomeFacts { receipts_through, installed, .. } = *region.state().home().facts;
     if held.is_some_and(|held| held.version >= version) {
         return Ok(());
@@ -93,7 +94,9 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         )));
     }
     let has_receipts = receipts_through >= version || !needs_receipts(core, region, bundle);
-    if !has_receipts && held.is_some() {
+    if cursor.should_start_over(&bundle.step().target) {
+        region.forget_version()?;
+    } else if !has_receipts && held.is_some() {
         return Ok(());
     }
     note_times(core, bundle);

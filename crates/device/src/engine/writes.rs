@@ -164,7 +164,8 @@ fn check_twins(core: &Core, keys: &[(Key, &str)]) -> Result<()> {
         for region in &regions.all {
             let number = region.state().home().capture(hash).map(|slot| slot.number);
             let shows_id = || view.region(&region.name).is_some_and(|it| it.get(&id).is_some());
-            if let Some(number) = number.filter(|_| !shows_id())
+            let has_twin = || region.state().home().twin_check(hash).is_some();
+            if let Some(number) = number.filter(|_| has_twin() || !shows_id())
                 && let Ok(Some(original)) = region.read_one(number)
             {
                 check(&original.key)?;

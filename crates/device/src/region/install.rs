@@ -2,13 +2,14 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use cellsync_protocol::v2::IdCheck;
 use cellsync_protocol::{Manifest, Route, Step, capture_id};
 use cellsync_replica::{Download, Part, Replica};
 use cellsync_sync::Cursor;
 
-use super::Region;
 use super::open::{recover_receipts, remove_replica};
 use super::records::Candidates;
+use super::{READ_WRITES, Region};
 use crate::table::{Home, Staged};
 use crate::{Error, Result};
 
@@ -100,6 +101,11 @@ impl Region {
         self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?.begin(step)
     }
 
+    /// See [`Replica::forget_version`].
+    pub fn forget_version(&self) -> Result<()> {
+        self.change_replica(opened(&mut self.replica.lock())?, Replica::forget_version)
+    }
+
     pub fn abandon(&self) {
         self.replica.lock().as_mut().map(Replica::abandon);
     }
@@ -127,13 +133,17 @@ impl Region {
             Candidates::ALL
         };
         if retires {
-            let (mut state, restart) = (self.state(), step.restored);
+            let (state, restart) = (self.state(), step.restored);
             let knows =
                 |key| state.table.has_write_to(key) || state.home().vector_of_record(key).is_some();
             let receipts = match part.receipts(knows) {
                 Ok(receipts) => receipts,
                 Err(error) => return Ok(Err(error)),
             };
+            let to_check = state.home().adds_to_check(&receipts);
+            drop(state);
+            self.note_twins(Vec::from_iter(to_check))?;
+            let mut state = self.state();
             let home = state.home_mut();
             *home.staged.edit() =
                 Some(Staged { from, through: step.target.version, receipts, restart });
@@ -155,6 +165,21 @@ impl Region {
         Ok(outcome)
     }
 
+    /// Notes which of these adds have other ids than receipts with these checks are about.
+    fn note_twins(&self, to_check: Vec<(u64, IdCheck)>) -> Result<()> {
+        for adds in to_check.chunk_by(|a, b| a.0 < b.0).flat_map(|run| run.chunks(READ_WRITES)) {
+            let originals = self.read(&Vec::from_iter(adds.iter().map(|&(number, _)| number)))?;
+            for (&(number, named), original) in adds.iter().zip(originals) {
+                let own =
+                    original.map(|it| IdCheck::of(&capture_id(&self.context.device, &it.key)));
+                if let Some(own) = own.filter(|&own| own != named) {
+                    self.state().home_mut().note_twin(number, own);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Takes a poll's word that the device is at the head with all its receipts. So those of the
     /// adds that the first `confirmed` confirmations covered, and that are still live, are held.
     pub fn settle(&self, version: u64, confirmed: u64, keep_captures: u64) {
@@ -164,7 +189,7 @@ impl Region {
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
         let held = manifest.filter(|it| it.version == version).map(Manifest::held);
         let (store_ms, home) = (state.table.clock.now.store_ms, state.home_mut());
-        home.facts.edit_lazily().in_step_ms = Some(store_ms);
+        (home.facts.edit_lazily().in_step_ms, home.is_stuck) = (Some(store_ms), false);
         let is_behind = home.facts.receipts_through < version;
         if is_behind {
             home.facts.edit().receipts_through = version;

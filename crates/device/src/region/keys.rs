@@ -1,12 +1,15 @@
 //! Telling a retried add from another capture with the same key. Where the device can't for now,
 //! the add fails and is to be tried again: success could drop a capture, and a conflict double it.
 
+use cellsync_codec::fingerprint;
+use cellsync_index::Filter;
 use cellsync_protocol::capture_id;
 use cellsync_protocol::v2::{VectorHash, WriteId};
 
 use super::{NewAdd, Region};
 use crate::log::Fault;
 use crate::table::{Slot, WriteState};
+use crate::view::search::Content;
 use crate::{Error, Result, payload};
 
 /// What the device holds under an add's key.
@@ -67,7 +70,12 @@ impl Region {
         let record = records.and_then(|it| it.get(&capture_id(device, add.key)));
         let may_be_lacked = (vector.is_some() || source.is_some()) && !shown.is_complete();
         if record.is_none() && !may_be_lacked {
-            return Ok(KeyMatch::Nothing);
+            // The add would hide the record of another of the device's ids with the same hash.
+            let has_twin = records.filter(|it| it.contains(add.hash)).is_some_and(|records| {
+                let own = records.list(&Filter::default().owned_by(device), None, usize::MAX);
+                own.iter().any(|record| record.key() == add.hash)
+            });
+            return Ok(if has_twin { KeyMatch::Other } else { KeyMatch::Nothing });
         }
         if writes_here.is_none() {
             // Another vector is no retry, whether or not the device has ever written here.
@@ -94,10 +102,28 @@ impl Region {
             (Some(true), Some(true), _) => Ok(KeyMatch::Same),
             // No receipt gives the vector of a write without a timestamp.
             (None, Some(true), _) if has_all_receipts && shown.version.is_some() => {
-                Ok(KeyMatch::same_if(own_if(&[EndedByCloud]).is_some_and(|it| has_content(&it))))
+                if own_if(&[EndedByCloud]).is_some_and(|it| has_content(&it)) {
+                    return Ok(KeyMatch::Same);
+                }
+                // Its code can't prove a retry, so the add is saved, and takes the record's place.
+                let content = shown.content_of(&capture_id(device, add.key))?;
+                let is_alike = content.map(|it| self.may_be_code_of(&it, add)).transpose()?;
+                Ok(if is_alike == Some(true) { KeyMatch::Nothing } else { KeyMatch::Other })
             }
             _ => Err(self.needs_sync(add)),
         }
+    }
+
+    fn may_be_code_of(&self, content: &Content, add: &NewAdd<'_>) -> Result<bool> {
+        for vector in [add.vector, &self.context.collection.dtype.round(add.vector)] {
+            let point = self.project(add.key, add.payload, vector)?.point;
+            // Early releases gave a code its point's fingerprint.
+            let is_named = |values| content.fingerprints.contains(&fingerprint(values));
+            if (is_named(vector) || is_named(&point)) && content.may_be_upload_of(&point) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn match_original(&self, add: &NewAdd<'_>, slot: Slot, restored: Restored) -> Result<KeyMatch> {

@@ -122,6 +122,7 @@ impl Region {
             .transpose()?;
         let held = replica.as_ref().and_then(|replica| replica.view().manifest);
         recover_receipts(&mut table.lock(), name, held);
+        table.lock().home_mut(name).doubt_earlier_ends();
 
         let (index, flushed) = flush::open_index(&context, name)?;
         let captures = Captures {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cellsync_codec::Key;
 use cellsync_index::{Filter, Snapshot};
 use cellsync_protocol::split_capture_id;
+use cellsync_protocol::v2::IdCheck;
 use cellsync_replica::{Replica, View};
 
 use super::{Region, State};
@@ -64,7 +65,15 @@ impl Records {
             return;
         };
         let mut has_freed = false;
-        keys.retain(|&key| match table.hides(&region.name, key) {
+        let has_own_record = |check| {
+            let own = whole.list(&Filter::default().owned_by(device), None, usize::MAX);
+            own.iter().any(|record| IdCheck::of(&record.id) == check)
+        };
+        let hides = |key| {
+            table.hides(&region.name, key)
+                && table.only_hidden_id(&region.name, key).is_none_or(has_own_record)
+        };
+        keys.retain(|&key| match hides(key) {
             true => whole.contains(key) && hidden.insert(key),
             false => {
                 has_freed |= hidden.remove(&key);

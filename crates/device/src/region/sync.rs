@@ -54,6 +54,15 @@ impl cellsync_sync::Region for Region {
         self.state().home_mut().note_head(head);
     }
 
+    fn forget_version(&self) -> bool {
+        // An ordinary step can draw on the reserve, so a full disk still gets its receipts.
+        !self.context.reserve.is_short() && Region::forget_version(self).is_ok()
+    }
+
+    fn note_stuck(&self) {
+        self.state().home_mut().note_stuck();
+    }
+
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
         self.begin_if_room(step).unwrap_or_else(|error| {
             Err(match error {
@@ -104,6 +113,32 @@ impl cellsync_sync::Region for Region {
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
         let is_last = part.is_last();
         Ok(self.install_if_room(step, part)?.map(|()| is_last))
+    }
+
+    fn has_doubts(&self, doubt: v2::Doubt) -> bool {
+        self.state().home().doubts(doubt).next().is_some()
+    }
+
+    fn doubts(
+        &self,
+        doubt: v2::Doubt,
+        most: usize,
+    ) -> Result<Vec<(v2::WriteId, String)>, LocalError> {
+        let (numbers, names): (Vec<_>, Vec<_>) =
+            self.state().home().doubts(doubt).take(most).unzip();
+        let originals = names.into_iter().zip(self.read(&numbers)?);
+        Ok(originals.filter_map(|(name, original)| Some((name, original?.key))).collect())
+    }
+
+    fn settle_doubts(&self, doubt: v2::Doubt, answers: &[(v2::WriteId, bool)]) {
+        let mut state = self.state();
+        let moment = state.table.confirmation_moment(self.context.tuning.retention);
+        state.home_mut().settle_doubts(doubt, answers, moment);
+        self.publish(&mut state);
+        drop(state);
+        // The cloud can be asked again.
+        _ = self.save_journal();
+        self.context.table.lock().show_confirmed();
     }
 
     fn abandon(&self) {

@@ -31,7 +31,7 @@ const RESTORE_WINDOW: Duration = Duration::from_hours(30 * 24);
 pub enum Urgency {
     /// Once the retention has passed.
     Routine,
-    /// Also an add that the device has deleted, at once. No original waits for news of a rollback.
+    /// Also an add that the device has deleted, at once. No original waits for news of a restore.
     ShortOfSpace,
     /// All at once.
     Wipe,
@@ -47,6 +47,8 @@ struct Judge {
     in_step_ms: u64,
     /// Whether it hears of none until it comes back. What the cloud has ended is erased all the same.
     has_left: bool,
+    /// Whether that news can't be downloaded, and may need the room of what waits for it.
+    is_stuck: bool,
 }
 
 impl Judge {
@@ -81,9 +83,11 @@ impl Judge {
             (WriteState::Away, _) => self.urgency == Urgency::Wipe,
             (WriteState::Promoted, _) if self.has_left && !is_pressed => false,
             // A rollback or a restore that has yet to be downloaded may have made it live again.
-            (WriteState::Promoted | WriteState::EndedByCloud, _) if !is_pressed => {
+            (WriteState::Promoted | WriteState::EndedByCloud, _)
+                if !(is_pressed && self.is_stuck) =>
+            {
                 let now = Moment { store_ms: self.in_step_ms, ..self.now };
-                let window = if slot.state == WriteState::Promoted {
+                let window = if slot.state == WriteState::Promoted && !is_pressed {
                     RESTORE_WINDOW
                 } else {
                     ROLLBACK_WINDOW
@@ -118,6 +122,14 @@ impl Writes {
             done.into_iter().for_each(|at| self.edit(at).state = WriteState::Forgotten);
             self.sweep();
         }
+    }
+}
+
+impl Home {
+    /// Lets a short disk give up the originals that wait for news of a rollback. Deletes come the same way.
+    pub fn note_stuck(&mut self) {
+        self.garbage_bytes += u64::from(!self.is_stuck);
+        self.is_stuck = true;
     }
 }
 
@@ -171,8 +183,15 @@ impl Table {
     /// Expires the writes that are spent, and forgets those that it can. It reads the whole table.
     pub fn expire(&mut self, retention: Duration, urgency: Urgency) {
         let (now, is_plain) = (self.clock.now, self.is_plain);
-        let judge =
-            Judge { now, retention, urgency, is_plain, in_step_ms: now.store_ms, has_left: false };
+        let judge = Judge {
+            now,
+            retention,
+            urgency,
+            is_plain,
+            in_step_ms: now.store_ms,
+            has_left: false,
+            is_stuck: false,
+        };
         // An add that turns up with no entry must find the writes that came after it.
         let unseen = self.homes.values().flat_map(|home| &home.facts.unseen);
         let unseen_time = unseen.filter(|it| it.may_return()).map(|it| it.latest_time).min();
@@ -181,7 +200,12 @@ impl Table {
         for (region, home) in &mut self.homes {
             let in_step_ms =
                 if home.facts.has_left { now.store_ms } else { home.facts.in_step_ms.unwrap_or(0) };
-            let judge = Judge { in_step_ms, has_left: home.facts.has_left, ..judge };
+            let judge = Judge {
+                in_step_ms,
+                has_left: home.facts.has_left,
+                is_stuck: home.is_stuck,
+                ..judge
+            };
             for at in judge.spent(&home.adds, true) {
                 if home.adds.slots[at].state.is_held() {
                     home.set_state(at, WriteState::Evicted);

@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cellsync_codec::{CellSum, Key};
-use cellsync_protocol::v2::{SeqSet, VectorHash};
+use cellsync_protocol::v2::{IdCheck, SeqSet, VectorHash};
 use cellsync_protocol::{Digest, Held};
 use minicbor::{Decode, Encode};
 
 use super::{Reread, Slot, Staged, Tracked, Unseen, WriteState, Writes};
 use crate::log::Segment;
 use crate::upgrade::Remains;
+
+mod doubts;
 
 /// A region's adds, and what its receipts have said.
 #[derive(Debug, Default)]
@@ -36,6 +38,8 @@ pub struct Home {
     pub(super) held: usize,
     /// A version that has all the [forgotten deletes](Reread::ForgottenDeletes), if this open knows one.
     pub(super) doubts_until: Option<u64>,
+    /// Whether a download has failed on the device since the region was last in step.
+    pub is_stuck: bool,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.
@@ -78,6 +82,13 @@ pub struct HomeFacts {
     /// The numbers of the adds that receipts have shown to be shared.
     #[n(10)]
     pub shared: Option<SeqSet>,
+    /// The adds whose keys a receipt has named for another id, by number, each with its own id's check.
+    #[n(11)]
+    pub twins: Option<BTreeMap<u64, IdCheck>>,
+    /// The numbers of the adds that release 0.3.0 may have ended wrongly, until the cloud has been
+    /// asked. There is none in the folder of a release up to 0.4.0.
+    #[n(12)]
+    pub doubted_ends: Option<SeqSet>,
 }
 
 /// The records that local writes hid in one version of a region.

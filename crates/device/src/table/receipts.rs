@@ -1,12 +1,12 @@
 //! How local writes retire: by the receipts that come with each version of a region.
 
 use std::cmp::Ordering::{self, Equal, Less};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use cellsync_codec::Key;
 use cellsync_protocol::Held;
-use cellsync_protocol::v2::{Receipt, Receipts, VectorHash};
+use cellsync_protocol::v2::{IdCheck, Receipt, Receipts, VectorHash};
 use minicbor::{Decode, Encode};
 
 use super::writes::only;
@@ -66,6 +66,39 @@ impl Home {
         *known = head.min(*known);
     }
 
+    /// The numbers of the adds whose ids must be read, as some of `receipts` may be about others
+    /// with the same keys. Each comes with the check that such a receipt has.
+    pub fn adds_to_check(&self, receipts: &Receipts) -> BTreeSet<(u64, IdCheck)> {
+        let to_check = |(at, _, receipt): (usize, _, Receipt)| {
+            let (Receipt::Winner { check, .. }, slot) = (receipt, &self.adds.slots[at]) else {
+                return None;
+            };
+            let is_at_stake = !slot.is_expired
+                && !matches!(slot.state, WriteState::Shared | WriteState::Replaced)
+                && !self.adds.is_timestamp_of(slot, receipt.timestamp());
+            Some((slot.number, check.filter(|_| is_at_stake)?))
+        };
+        self.adds.winners(receipts).filter_map(to_check).collect()
+    }
+
+    /// Notes an add's own `check`, so that the receipts of other ids with its key leave it alone.
+    pub fn note_twin(&mut self, number: u64, check: IdCheck) {
+        let twins = self.facts.edit().twins.get_or_insert_default();
+        twins.retain(|&number, _| self.adds.slot(number).is_some());
+        twins.insert(number, check);
+        self.news.touched.extend(self.adds.slot(number).map(|slot| slot.key));
+    }
+
+    /// The check of the last add with this key, if another id is known to have that key too.
+    pub fn twin_check(&self, key: Key) -> Option<IdCheck> {
+        self.facts.twins.as_ref()?.get(&self.adds.newest(key)?.number).copied()
+    }
+
+    fn is_of_twin(&self, receipt: Receipt) -> bool {
+        let Receipt::Winner { key, .. } = receipt else { return false };
+        self.twin_check(Key(key)).is_some_and(|own| receipt.excludes(own))
+    }
+
     fn set_vector(&mut self, key: Key, vector: Option<VectorHash>) {
         let before = match vector {
             Some(vector) => self.vectors.insert(key, vector),
@@ -106,7 +139,7 @@ impl Home {
             let is_own_record = matches!(receipt, Receipt::Winner { vector: Some(_), .. })
                 && adds.is_timestamp_of(slot, receipt.timestamp());
             let verdict = match (if is_own_record { Equal } else { order }, receipt) {
-                _ if state == Replaced => continue,
+                _ if state == Replaced || self.is_of_twin(receipt) => continue,
                 (Less, _) if !matches!(state, Shared | Promoted | EndedByCloud) => continue,
                 _ if slot.is_expired => EndedByCloud,
                 (Less, _) => Live,
@@ -191,6 +224,15 @@ impl Table {
             || adds.slots.first().is_some_and(|first| !adds.provisional.contains(&first.number))
     }
 
+    /// The check of the one id whose record in `region` is hidden, if others with its key aren't.
+    pub fn only_hidden_id(&self, region: &str, key: Key) -> Option<IdCheck> {
+        let home = self.home(region);
+        let is_deleted =
+            |log: &Writes| log.newest(key).is_some_and(|slot| log.is_unsettled(slot, region));
+        home.twin_check(key)
+            .filter(|_| !home.doubts_own_records() && !self.logs_for(region).any(is_deleted))
+    }
+
     /// Applies a region's staged receipts, now that their version is installed.
     pub fn apply_staged(&mut self, region: &str) {
         if self.home(region).staged.is_none() {
@@ -200,7 +242,9 @@ impl Table {
         for receipt in &staged.receipts.receipts {
             self.observe(receipt.timestamp().time);
         }
-        self.count_overruled(region, &staged.receipts.receipts);
+        let mut of_own_ids = staged.receipts.receipts.clone();
+        of_own_ids.retain(|&receipt| !self.home(region).is_of_twin(receipt));
+        self.count_overruled(region, &of_own_ids);
 
         let mut changed =
             self.log_mut(LogName::Deletes(None)).settle(region, &staged, BTreeMap::new());
@@ -297,7 +341,7 @@ mod tests {
     }
 
     fn winner(timestamp: Timestamp) -> Receipt {
-        Receipt::Winner { key: KEY.0, timestamp, vector: None, is_promotion: false }
+        Receipt::Winner { key: KEY.0, timestamp, vector: None, is_promotion: false, check: None }
     }
 
     fn install(table: &mut Table, receipts: Vec<Receipt>) {

@@ -7,7 +7,7 @@ use rangemap::RangeMap;
 
 use super::files::OldLog;
 use super::ledger::{Evidence, Skip, State, Unanswered};
-use super::remains::OutOfTurn;
+use super::remains::{Dropped, OutOfTurn};
 use crate::log::{Line, Stream};
 
 /// What a ledger knew of a write.
@@ -23,6 +23,7 @@ pub struct Known {
 pub struct Knowledge {
     pub writes: RangeMap<u64, Known>,
     pub out_of_turn: OutOfTurn,
+    pub dropped: Dropped,
     /// The adds that take the ids of the adds which they repeat.
     pub retries: BTreeMap<u64, Stream>,
     /// The highest number that was given out or left free.
@@ -41,6 +42,7 @@ impl Knowledge {
         let mut this = Knowledge {
             writes: RangeMap::new(),
             out_of_turn: OutOfTurn::default(),
+            dropped: Dropped::default(),
             retries: BTreeMap::new(),
             last,
         };
@@ -105,13 +107,23 @@ impl Knowledge {
                 // One that has expired is searched no more, and so needs no receipts.
                 let is_out_of_turn = state != State::EndedByCloud;
                 self.note(only(number), Known { state, is_confirmed, is_out_of_turn });
-                // Its stream's mark has passed it, whether or not it had arrived. A capture that
-                // arrives twice does less harm than one that is lost.
-                if state == State::Evicted
-                    && !is_confirmed
-                    && next.is_some_and(|it| it.stream == line.stream)
-                {
+                // Its stream's mark has passed it, whether or not it had arrived.
+                let is_passed = next.is_some_and(|it| it.stream == line.stream);
+                let is_doubted = is_passed && state == State::Evicted && !is_confirmed;
+                if is_doubted {
                     self.out_of_turn.stepped_over.insert(only(number));
+                }
+                let Dropped { doubted, streams, unproven } = &mut self.dropped;
+                match line.deleted_key {
+                    None if is_doubted => {
+                        doubted.insert(only(number));
+                        streams
+                            .extend((streams.last() != Some(&line.stream)).then_some(line.stream));
+                    }
+                    None if is_passed && state == State::EndedByCloud => {
+                        unproven.insert(only(number))
+                    }
+                    _ => {}
                 }
             }
         }

@@ -27,6 +27,22 @@ pub struct Remains {
     /// Whether the earlier release may have sent any write.
     #[n(3)]
     pub was_offered: bool,
+    #[n(4)]
+    pub dropped: Option<Dropped>,
+}
+
+/// The adds that a release before 0.2.0 has forgotten, and that their streams' marks have passed.
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
+pub struct Dropped {
+    /// The numbers of those that it dropped in its last week, until the cloud has been asked about them.
+    #[n(0)]
+    pub doubted: SeqSet,
+    /// The streams that they had, in order.
+    #[n(1)]
+    pub streams: Vec<Stream>,
+    /// The numbers of the older ones. They pass for expired, as nearly all such adds have.
+    #[n(2)]
+    pub unproven: SeqSet,
 }
 
 impl Remains {

@@ -193,6 +193,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
     let Converter { knowledge, mut remains, mut entries, provisional, .. } = converter;
     entries.reverse();
     remains.was_offered = ledger.offered || !old.has_ledger;
+    remains.dropped = Some(knowledge.dropped.clone()).filter(|it| *it != Default::default());
 
     let name = || region.to_owned();
     let has_missed_receipts = knowledge.writes.iter().any(|(numbers, known)| {
@@ -234,6 +235,8 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         in_step_ms: None,
         held: None,
         shared: None,
+        twins: None,
+        doubted_ends: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

@@ -117,23 +117,26 @@ fn adds_that_an_open_dropped_in_the_middle_of_a_stream_are_sent_under_new_ids() 
     assert_eq!(unsent(&table), [(1, 1), (2, 2), (3, 3)]);
 }
 
-/// A known issue: such a ledger is the same as one whose adds were confirmed and have expired.
+/// Such a ledger is the same as one whose adds were confirmed and have expired.
 #[test]
-#[should_panic(expected = "they pass for expired")]
-fn adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_sent() {
+fn adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify() {
     let mut ledger = ledger(&[(3, None), (2, Some(State::Live))], 5);
     ledger.ages.expired = 5;
     let mut table = converted(ledger, (1..=5).map(|n| add(n, n)));
     survey(&mut table, [4, 1], 0, &[]);
-    assert_eq!(unsent(&table).len(), 3, "they pass for expired");
+    assert_eq!((unsent(&table), table.home("r").unproven_adds()), (vec![], 3));
 }
 
-/// A known issue: the stream's mark is the same as if its uploads had stepped over them.
+/// The stream's mark is the same as if its uploads had stepped over them, so the cloud is asked.
 #[test]
-#[should_panic(expected = "they are sent twice")]
 fn adds_that_had_arrived_unconfirmed_when_an_open_dropped_them_are_not_sent_again() {
     let mut table =
         converted(ledger(&[(3, None), (2, Some(State::Live))], 5), (1..=5).map(|n| add(n, n)));
+    survey(&mut table, [4, 1], 0, &[]);
+    let answers =
+        Vec::from_iter(table.home("r").doubts(v2::Doubt::IsLogged).map(|(_, name)| (name, true)));
+    assert_eq!(answers, [1, 2, 3].map(|number| (FIRST.write_id(number), true)));
+    table.home_mut("r").settle_doubts(v2::Doubt::IsLogged, &answers, Default::default());
     survey(&mut table, [4, 1], 0, &[]);
     assert_eq!(unsent(&table), [], "they are sent twice");
 }
@@ -245,6 +248,7 @@ fn a_held_add_of_format_1_is_ended_by_a_later_delete_and_by_no_earlier_one() {
         timestamp: Timestamp::of_cloud(FLOOR),
         vector: None,
         is_promotion: false,
+        check: None,
     }];
     // The add's own receipt comes only with the version after the earlier delete's.
     for confirmed in [0, 1] {
@@ -269,7 +273,13 @@ fn an_old_add_that_a_restore_has_lost_retires_by_receipts_of_format_2() {
     install(
         &mut table,
         &[],
-        &[v2::Receipt::Winner { key: 1, timestamp, vector: None, is_promotion: false }],
+        &[v2::Receipt::Winner {
+            key: 1,
+            timestamp,
+            vector: None,
+            is_promotion: false,
+            check: None,
+        }],
         true,
     );
     assert_eq!(table.home("r").adds.all()[0].state, WriteState::EndedByCloud);
@@ -282,7 +292,13 @@ fn an_earlier_images_delete_does_not_end_a_held_add_that_was_logged_after_it() {
         survey(&mut table, [1, 0], FLOOR, &[]);
         let logged = Receipt::Logged { upto: Position { stream: FIRST.id, seq: 1 }, shared: false };
         let timestamp = Timestamp::of_device(FLOOR, StreamId([9; 12]));
-        let delete = v2::Receipt::Winner { key: 7, timestamp, vector: None, is_promotion: false };
+        let delete = v2::Receipt::Winner {
+            key: 7,
+            timestamp,
+            vector: None,
+            is_promotion: false,
+            check: None,
+        };
         install(&mut table, &[Receipt::Touched(Key(7)), logged], &[delete], restart);
         assert_eq!(table.heard.overruled_writes, 0);
         assert!(table.home("r").adds.is_live(1));

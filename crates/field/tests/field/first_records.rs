@@ -208,3 +208,29 @@ async fn a_filter_that_matches_nothing_or_everything_leads_to_the_whole_region()
         assert!(bytes < plain_download_bytes(&site, &tablet).await * 21 / 20, "{first}: {bytes}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_has_seen_its_region_empty_gets_its_first_records_first() {
+    for had_records in [false, true] {
+        let site = Site::new("hold").await;
+        site.call("PUT", "regions/storm", json!({"captures": "hold"})).await;
+        let mut tablet = site.tablet().await;
+        send_to_the_storm(&site, 3).await;
+        if had_records {
+            upsert(&site, "storm", [(0, 0)]).await;
+            tablet.sync().await;
+            site.call("POST", "regions/storm/changes", json!({"delete": ["storm0"]})).await;
+        }
+        let status = tablet.sync().await;
+        assert_eq!((status.count, status.complete), (0, true));
+
+        upsert(&site, "storm", (0..RECORDS).zip(0..)).await;
+        tablet.link.throttle();
+        tablet.try_sync(promised_time(&numbers_near(3))).await.unwrap_err();
+        assert_eq!(search_near(&tablet, 3), (numbers_near(3), false));
+        tablet = tablet.restart(|_, _| {});
+        assert_eq!(search_near(&tablet, 3), (numbers_near(3), false));
+        let status = tablet.try_sync(10 * MINUTE).await.unwrap();
+        assert_eq!((status.count, status.complete), (RECORDS, true));
+    }
+}

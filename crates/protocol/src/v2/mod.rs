@@ -7,6 +7,7 @@
 //! that is added later is an `Option`.
 
 pub mod codes;
+mod doubts;
 mod poll;
 mod receipts;
 mod seq_set;
@@ -19,8 +20,9 @@ use minicbor::{Decode, Encode};
 
 use crate::envelope::{UNPARSED, body_of, seal_body};
 use crate::{Kind, WireError};
+pub use doubts::{Doubt, Doubts, DoubtsReply, MAX_DOUBTS};
 pub use poll::{Download, Health, Poll, PollReply, ROUND_INTERVAL};
-pub use receipts::{Receipt, ReceiptPage, Receipts, VectorHash};
+pub use receipts::{IdCheck, Receipt, ReceiptPage, Receipts, VectorHash};
 pub use seq_set::SeqSet;
 pub use standing::{HistoryId, LogPosition, Standing, Witness};
 pub use upload::{

@@ -29,6 +29,22 @@ impl VectorHash {
     }
 }
 
+/// Tells apart one device's ids that have the same key.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct IdCheck(u32);
+
+impl IdCheck {
+    /// That of a whole id.
+    pub fn of(id: &str) -> IdCheck {
+        let hash = *blake3::hash(id.as_bytes()).as_bytes();
+        // Stores have these very bytes.
+        IdCheck(u32::from_le_bytes([hash[10], hash[11], hash[12], hash[13]]))
+    }
+}
+
 /// One piece of news about a device's ids. A `key` is the [`cellsync_codec::Key`] of a whole id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub enum Receipt {
@@ -47,6 +63,9 @@ pub enum Receipt {
         /// Whether the write is a held add that the back office has promoted.
         #[n(3)]
         is_promotion: bool,
+        /// Which of the ids with that key. Without it, the receipt counts for them all.
+        #[n(4)]
+        check: Option<IdCheck>,
     },
     /// A shared add or a delete of the device's changed no record. A `Winner` for its id follows.
     #[n(1)]
@@ -74,6 +93,11 @@ impl Receipt {
         | Receipt::Lost { timestamp, .. }
         | Receipt::Cleared { timestamp }) = self;
         timestamp
+    }
+
+    /// Whether it is about another id than the one with this `check`.
+    pub fn excludes(self, check: IdCheck) -> bool {
+        matches!(self, Receipt::Winner { check: Some(named), .. } if named != check)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cellsync_codec::Key;
-use cellsync_protocol::v2::{Receipt, Timestamp, VectorHash};
+use cellsync_protocol::v2::{IdCheck, Receipt, Timestamp, VectorHash};
 use cellsync_protocol::{Dtype, split_capture_id};
 use cellsync_region::DeviceTimes;
 use cellsync_region::carried::Writer;
@@ -14,7 +14,7 @@ use super::{Draft, EDIT_BYTES};
 use crate::snapshot::{Original, floats};
 use crate::storage::{Tree, decode_cbor, encode_cbor, unless_damaged};
 use crate::timestamps;
-use crate::timestamps::{CaptureKey, IdCheck, IdState, StampedWrite};
+use crate::timestamps::{CaptureKey, IdState, StampedWrite};
 
 /// How many of an import's ids are looked up at once.
 const IMPORTED_AT_ONCE: usize = 1 << 16;
@@ -178,7 +178,9 @@ impl Draft<'_> {
             if !has_won && write.is_by_device {
                 self.receipts.push(device, Receipt::Lost { key: id.0, timestamp: write.timestamp });
             }
-            self.receipts.push(device, state.receipt(id));
+            // If another id's write is the higher, its receipt must do for this id too.
+            let owner = state.owner.filter(|&owner| owner == write.check);
+            self.receipts.push(device, IdState { owner, ..*state }.receipt(id));
             wins.push(has_won);
         }
         // Even an id that ends as it began needs its entry, as a rollback may stop between its writes.

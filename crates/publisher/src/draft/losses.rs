@@ -159,7 +159,7 @@ impl Draft<'_> {
                 receipts::in_entries(&receipts::entries(&blobs, &tree, device, 0, u64::MAX).await?)?
             {
                 match receipt {
-                    Receipt::Winner { key, timestamp, vector, is_promotion } => {
+                    Receipt::Winner { key, timestamp, vector, is_promotion, .. } => {
                         let state = states.entry(CaptureKey { device, id: Key(key) }).or_default();
                         let tombstone = state.tombstone.max(Some(timestamp));
                         *state = IdState {
@@ -195,6 +195,9 @@ impl Draft<'_> {
                     self.receipts.push(key.device, Receipt::Cleared { timestamp: state.winner });
                     continue;
                 }
+                // One receipt has to do for all the ids with this key.
+                let owner = state.owner.filter(|_| state.others.is_none());
+                let state = IdState { owner, ..state };
                 for state in state.tombstone.map(IdState::deleted_at).into_iter().chain([state]) {
                     self.receipts.push(key.device, state.receipt(key.id));
                 }

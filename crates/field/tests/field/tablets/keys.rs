@@ -358,13 +358,38 @@ async fn a_delete_ends_no_capture_whose_key_only_has_the_same_hash() {
     assert_eq!(tablet.engine.status().count, count - 1);
 }
 
-/// An open bug: a receipt names its id by the hash.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the capture has ended")]
 async fn the_back_offices_delete_ends_no_held_capture_whose_key_only_has_the_same_hash() {
     let site = Site::new("hold").await;
     let tablet = with_first_twin(&site).await;
     let count = tablet.engine.status().count;
     site.delete(&TWINS[1..]).await;
     assert_eq!(tablet.sync().await.count, count, "the capture has ended");
+    let tablet = tablet.restart(|_, _| {});
+    assert_eq!(tablet.sync().await.count, count);
+
+    // The later receipt of the other id doesn't supersede the capture's own.
+    site.delete(&TWINS[..1]).await;
+    site.delete(&TWINS[1..]).await;
+    assert_eq!(tablet.sync().await.count, count - 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_capture_and_a_record_whose_keys_have_the_same_hash_are_both_found() {
+    let site = Site::new("hold").await;
+    let mut tablet = with_first_twin(&site).await;
+    site.upsert("r", [(TWINS[1].into(), 200)]).await;
+    let count = tablet.engine.status().count + 1;
+    for _ in 0..2 {
+        let status = tablet.sync().await;
+        assert_eq!((status.count, status.overruled_writes), (count, 0));
+        let vectors = TWINS.map(|id| tablet.engine.get(id).unwrap().unwrap().vector);
+        assert_eq!(vectors, [Some(vector(100, site.dim)), None]);
+        assert_eq!(tablet.engine.delete(&TWINS[1..]).unwrap_err().kind(), ErrorKind::Invalid);
+        tablet = tablet.restart(|_, _| {});
+    }
+    tablet.engine.delete(&TWINS[..1]).unwrap();
+    assert_eq!(tablet.sync().await.count, count - 1);
+    let again = tablet.engine.add(&[Capture::new(&vector(100, site.dim)).key(&TWINS[0][2..])]);
+    assert_eq!(again.unwrap_err().kind(), ErrorKind::Conflict);
 }

@@ -145,10 +145,7 @@ async fn a_full_disk_drops_no_held_capture_of_a_region_that_was_left() {
     assert_eq!(own(&tablet), set([100]));
 }
 
-/// A known bug: see journal/bugs/open-full-disk-drops-an-ended-capture.md.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the capture is not back")]
-async fn a_full_tablet_gets_back_a_held_capture_whose_rollback_it_hears_of_late() {
+async fn hear_late_of_a_rollback_on_a_full_disk(is_news_too_large: bool) {
     let site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100]);
@@ -162,10 +159,29 @@ async fn a_full_tablet_gets_back_a_held_capture_whose_rollback_it_hears_of_late(
     _ = tokio::time::timeout(MINUTE, tablet.engine.upload_forever()).await;
     tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
     (1000..3000).for_each(|number| _ = tablet.engine.delete(&[format!("t/{number}")]));
+    if is_news_too_large {
+        site.insert_large(200..300).await;
+        assert_eq!(
+            tablet.try_sync(MINUTE).await.unwrap_err().kind(),
+            cellsync::ErrorKind::DiskFull
+        );
+    }
     (0..5).for_each(|_| _ = tablet.engine.maintain());
     tablet.disk.set_capacity(None);
     tablet.sync().await;
     assert_eq!(own(&tablet), set([100, 101]), "the capture is not back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_tablet_gets_back_a_held_capture_whose_rollback_it_hears_of_late() {
+    hear_late_of_a_rollback_on_a_full_disk(false).await;
+}
+
+/// A known bug: see journal/bugs/open-full-disk-drops-an-ended-capture.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the capture is not back")]
+async fn a_tablet_with_no_room_for_the_news_of_a_rollback_gets_back_its_held_capture() {
+    hear_late_of_a_rollback_on_a_full_disk(true).await;
 }
 
 async fn move_to(site: &Site, tablet: &Tablet, region: &str) {

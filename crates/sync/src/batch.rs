@@ -18,8 +18,6 @@ const MAX_ANNOUNCEMENTS: usize = MAX_UPLOAD_STREAMS / 2;
 const LEAST_ANNOUNCEMENTS: usize = 4;
 /// An upload has one announcement for this many of its bytes, which keeps them to a quarter.
 const BYTES_PER_ANNOUNCEMENT: usize = 160;
-/// The most that [`UploadHead::uncontested_time`] takes.
-const TIME_BYTES: usize = 9;
 
 /// The writes of one upload all have the same [`Stream::home`], so they are deletes, or adds to one region.
 pub type Destination = Option<Arc<str>>;
@@ -41,10 +39,6 @@ impl WriteSet {
         for (&id, (home, seqs)) in &other.0 {
             seqs.ranges().for_each(|seqs| self.insert(id, home, seqs));
         }
-    }
-
-    pub fn by_stream(&self) -> Vec<(StreamId, SeqSet)> {
-        self.0.iter().map(|(&id, (_, seqs))| (id, seqs.clone())).collect()
     }
 
     /// Takes these writes out of the stream's unsent ones.
@@ -97,10 +91,6 @@ pub struct BatchPlan {
     pub nonce: [u8; 8],
     pub can_wait: bool,
     pub time_floor: u64,
-    /// The highest time that this open has sent.
-    pub highest_sent: u64,
-    /// The highest that the cloud has shown beyond that, which may be another folder's.
-    pub highest_heard: u64,
     /// Their unsent writes, in order, as far as those are final.
     pub streams: Vec<Stream>,
     pub announced: Vec<Stream>,
@@ -121,8 +111,6 @@ pub struct Batch {
     pub carried: WriteSet,
     /// Whether it had no room for some final writes.
     pub is_full: bool,
-    /// [`BatchPlan::highest_sent`], with its own writes.
-    pub highest_sent: u64,
 }
 
 impl BatchPlan {
@@ -134,6 +122,7 @@ impl BatchPlan {
             nonce: self.nonce,
             can_wait: self.can_wait,
             asks_mode: Some(true),
+            asks_others: Some(true),
             time_floor: Some(self.time_floor),
             announced: self.announced.iter().map(announce).collect(),
             witnesses: self.witnesses.clone(),
@@ -141,9 +130,9 @@ impl BatchPlan {
         };
         let announced = self.announced.iter().map(|stream| question(stream.id, &stream.home));
         ask(&mut head, announced);
-        let max_bytes = self.max_bytes.saturating_sub(seal(&head).len() + TIME_BYTES);
+        let max_bytes = self.max_bytes.saturating_sub(seal(&head).len());
 
-        let (mut is_full, mut lowest, mut highest_sent) = (false, u64::MAX, self.highest_sent);
+        let mut is_full = false;
         'full: for stream in self.streams.iter().take(MAX_CARRIED_STREAMS) {
             for Range { mut start, end } in stream.unsent.ranges() {
                 let end = end.min(stream.last_final + 1);
@@ -167,10 +156,6 @@ impl BatchPlan {
                         break 'full;
                     }
                     frames.extend(sealed);
-                    for write in &frame.writes {
-                        (lowest, highest_sent) =
-                            (write.time.min(lowest), write.time.max(highest_sent));
-                    }
                     let next = start + frame.writes.len() as u64;
                     carried.insert(stream.id, &stream.home, start..next);
                     start = next;
@@ -178,9 +163,8 @@ impl BatchPlan {
             }
         }
         ask(&mut head, carried.questions());
-        head.uncontested_time = Some(if lowest <= self.highest_heard { 0 } else { highest_sent });
         let body = [seal(&head), frames].concat().into();
-        Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full, highest_sent })
+        Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full })
     }
 }
 

@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet, Standing, StreamStatus, Witness,
-    WriteId,
+    Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet, Standing,
+    StreamStatus, Witness, WriteId,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
@@ -55,8 +55,22 @@ pub trait Tablet: Send + Sync + 'static {
     /// Notes whether the frames that were read since the last call may have been logged. Quick.
     fn settle_frames(&self, _may_be_logged: bool) {}
 
-    /// Notes that the reply to an upload of these `writes` has said which of them have lost. Quick.
-    fn note_judged(&self, _writes: &[(StreamId, SeqSet)]) {}
+    /// Learns whether another folder may have written beside the writes that a reply is about to
+    /// confirm. It has the reply's `others_slots`. Quick.
+    fn note_others(&self, _standing: &Standing, _slots: Option<&[u64]>, _statuses: &Statuses) {}
+
+    /// Whether some confirmed writes should now be checked for conflicts. Quick.
+    fn is_check_due(&self) -> bool {
+        false
+    }
+
+    /// The first of those writes, and a check of them that takes about `bytes`.
+    fn next_check(&self, _bytes: usize) -> Result<(Vec<WriteId>, ConflictCheck), LocalError> {
+        Ok(Default::default())
+    }
+
+    /// Takes the answer to a check of some `writes`. With none, the check is put off.
+    fn take_conflicts(&self, _writes: &[WriteId], _conflicts: Option<Vec<Conflict>>) {}
 
     /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
     fn steady_ms(&self) -> u64 {
@@ -140,7 +154,6 @@ pub struct Stream {
     /// The number of its last write whose time is final, or 0.
     pub last_final: u64,
     /// Its writes that are neither confirmed nor refused, less those that can't be read for now.
-    /// Once no stream has any, those that the cloud has [yet to judge](Tablet::note_judged).
     pub unsent: SeqSet,
     /// Whether any of its writes is neither confirmed nor refused, readable or not.
     pub has_unconfirmed: bool,

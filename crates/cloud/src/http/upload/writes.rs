@@ -16,7 +16,7 @@ use futures::{FutureExt, TryFutureExt};
 use super::writer_call::{Outcome, WriterCall};
 use super::{Chunk, dates, overruled};
 use crate::http::auth::Access;
-use crate::http::{Answer, standing};
+use crate::http::{Answer, conflicts, standing};
 use crate::node::RegionReport;
 use crate::{Error, Result};
 
@@ -180,7 +180,10 @@ async fn log_in_regions(
         (!contested.is_empty()).then(|| Box::pin(overruled::find(chunk, access, contested)));
     let overruled = OptionFuture::from(overruled).await.unwrap_or_default();
     let status = |(at, question)| stream_status(question, at, access, &reports, &overruled);
+    let others_slots = standing.witnesses.iter().map(|it| reports[&*it.region].others_slot);
     Ok(UploadReply {
+        others_slots: head.asks_others.and_then(|_| others_slots.collect()),
+        conflicts: conflicts::find(chunk.cloud, access, head.check.as_ref()).await?,
         nonce: head.nonce,
         standing,
         streams: head.questions.iter().enumerate().map(status).collect(),

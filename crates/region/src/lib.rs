@@ -4,7 +4,6 @@
 //! regions/REGION/{slots,stripes,checkpoints,floors}/  the log
 //! regions/REGION/marks/DEVICE/N                       an archive of a device's older streams
 //! regions/REGION/acknowledged                         how far the back office has the feed
-//! regions/REGION/read/{N,latest}                      how far the feed has been handed out
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
 //! regions/REGION/conflicts/N-DIGEST                   a conflict whose second write is in slot N
 //! ```
@@ -19,7 +18,6 @@ pub mod caller;
 pub mod carried;
 mod commit;
 mod conflicts;
-mod deletes_ahead;
 mod entry;
 mod exactly_once;
 mod feed;

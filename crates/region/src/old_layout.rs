@@ -12,7 +12,7 @@ use cellsync_protocol::{Digest, StreamId};
 use cellsync_store::log::Piece;
 use cellsync_store::stored::Layout;
 use imbl::{OrdMap, Vector};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::carried::{Carried, LogEnd};
 use super::entry::{Entry, LoggedDelete, LoggedUpload, Op, Run};
@@ -25,7 +25,7 @@ use crate::Author;
 use crate::uploads::ObjectName;
 use crate::verdicts::{Verdict, Verdicts};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct OldEntry {
     version: u64,
     captures: u64,
@@ -36,7 +36,7 @@ pub struct OldEntry {
     acknowledged: Option<Cursor>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum OldOp {
     Upload(OldUpload),
     Change { request: Digest, body: Piece, upserts: bool },
@@ -54,14 +54,14 @@ enum OldOp {
     Generation { device: String, generation: u64 },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct OldUpload {
     device: String,
     shared: bool,
     runs: Vec<OldRun>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct OldRun {
     stream: StreamId,
     first: u64,
@@ -70,7 +70,7 @@ struct OldRun {
     frames: Piece,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct OldState {
     version: u64,
     epoch: u32,
@@ -93,7 +93,7 @@ pub struct OldState {
     gaps: OrdMap<String, Vec<Gap>>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct OldDevice {
     marks: Vec<(StreamId, u64)>,
     archive_slot: u64,
@@ -107,13 +107,6 @@ impl Layout for Entry {
             old;
         let ops = ops.into_iter().map(Op::from).collect();
         Entry { version, captures, recent_requests, ops, authors, verdicts, acknowledged }
-    }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let Entry { version, captures, recent_requests, acknowledged, .. } = *self;
-        let ops = self.ops.iter().map(OldOp::of).collect::<Option<_>>()?;
-        let (authors, verdicts) = (self.authors.clone(), self.verdicts.clone());
-        Some(OldEntry { version, captures, recent_requests, ops, authors, verdicts, acknowledged })
     }
 }
 
@@ -139,81 +132,33 @@ impl From<OldOp> for Op {
             }
             OldOp::Fence { period, floor } => Op::Fence { period, floor },
             OldOp::Rollback { request, to } => Op::Rollback { request, to, awaits_note: false },
-            OldOp::Carried(carried) => {
-                let new = map_upload(&carried, |upload| Some(upload.to_new()));
-                Op::Carried(new.expect("every old upload converts"))
-            }
+            OldOp::Carried(carried) => Op::Carried(carried.into()),
             OldOp::Generation { device, generation } => Op::Generation { device, generation },
         }
     }
 }
 
-impl OldOp {
-    fn of(op: &Op) -> Option<OldOp> {
-        Some(match *op {
-            Op::Upload(ref upload) => OldOp::Upload(OldUpload::of(upload)?),
-            Op::StoredUpload { ref upload, object, ref fingerprints } => {
-                let (upload, fingerprints) = (OldUpload::of(upload)?, fingerprints.clone());
-                OldOp::StoredUpload { upload, object, fingerprints }
+impl From<Carried<OldUpload>> for Carried<LoggedUpload> {
+    fn from(old: Carried<OldUpload>) -> Self {
+        match old {
+            Carried::Overtaken(upload) => Carried::Overtaken(upload.to_new()),
+            Carried::BeforeHeld(upload) => Carried::BeforeHeld(upload.to_new()),
+            Carried::InFirstMode { upload, after } => {
+                Carried::InFirstMode { upload: upload.to_new(), after }
             }
-            Op::Reserve
-            | Op::ImportPublished(_)
-            | Op::Rewind(_)
-            | Op::Reused(_)
-            | Op::DeletedBefore { .. } => return None,
-            _ if !op.timestamps().is_empty() => return None,
-            Op::Change { request, body, upserts, .. } => OldOp::Change { request, body, upserts },
-            Op::Import { request, ref parts, .. } => {
-                OldOp::Import { request, parts: parts.clone() }
-            }
-            Op::Epoch(epoch) => OldOp::Epoch(epoch),
-            Op::Restore { version } => OldOp::Restore { version },
-            Op::Settings(settings) => OldOp::Settings(settings),
-            Op::Archive { ref device, slot, ref moved } => {
-                OldOp::Archive { device: device.clone(), slot, moved: moved.clone() }
-            }
-            Op::Pad => OldOp::Pad,
-            Op::Delete { request, .. } => OldOp::Delete { request },
-            Op::Fence { period, floor } => OldOp::Fence { period, floor },
-            Op::Rollback { request, to, .. } => OldOp::Rollback { request, to },
-            Op::Carried(ref carried) => OldOp::Carried(map_upload(carried, OldUpload::of)?),
-            Op::Generation { ref device, generation } => {
-                OldOp::Generation { device: device.clone(), generation }
-            }
-        })
-    }
-}
-
-fn map_upload<A, B>(carried: &Carried<A>, map: impl Fn(&A) -> Option<B>) -> Option<Carried<B>> {
-    Some(match *carried {
-        Carried::Overtaken(ref upload) => Carried::Overtaken(map(upload)?),
-        Carried::BeforeHeld(ref upload) => Carried::BeforeHeld(map(upload)?),
-        Carried::InFirstMode { ref upload, after } => {
-            Carried::InFirstMode { upload: map(upload)?, after }
+            Carried::Jump { version } => Carried::Jump { version },
+            Carried::Removals(removals) => Carried::Removals(removals),
+            Carried::Rollback { to, until } => Carried::Rollback { to, until },
+            Carried::Mark { device, upto } => Carried::Mark { device, upto },
+            Carried::Progress(ends) => Carried::Progress(ends),
+            Carried::Origin(version) => Carried::Origin(version),
+            Carried::Repeated(body) => Carried::Repeated(body),
+            Carried::BackupEnd(version) => Carried::BackupEnd(version),
         }
-        Carried::Jump { version } => Carried::Jump { version },
-        Carried::Removals(ref removals) => Carried::Removals(removals.clone()),
-        Carried::Rollback { to, until } => Carried::Rollback { to, until },
-        Carried::Mark { ref device, upto } => Carried::Mark { device: device.clone(), upto },
-        Carried::Progress(ref ends) => Carried::Progress(ends.clone()),
-        Carried::Origin(version) => Carried::Origin(version),
-        Carried::Repeated(body) => Carried::Repeated(body),
-        Carried::BackupEnd(version) => Carried::BackupEnd(version),
-    })
+    }
 }
 
 impl OldUpload {
-    fn of(upload: &LoggedUpload) -> Option<OldUpload> {
-        let old_run = |run: &Run| {
-            let Run { stream, first, last, frames, .. } = *run;
-            let deletes = run.deletes.iter().map(|it| (it.seq, it.key.clone())).collect();
-            Some(OldRun { stream, first, last, deletes, frames: frames? })
-        };
-        let runs = upload.runs.iter().map(old_run).collect::<Option<_>>()?;
-        let old = OldUpload { device: upload.device.clone(), shared: upload.shared, runs };
-        (upload.cloud_time == Some(0) && upload.recalled.is_empty()).then_some(old)
-    }
-
     fn to_new(&self) -> LoggedUpload {
         let new_run = |run: &OldRun| {
             let OldRun { stream, first, last, frames, .. } = *run;
@@ -265,36 +210,6 @@ impl Layout for RegionState {
             verdicts: Verdicts::default(),
         }
     }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let device = |(name, device): (&String, &Arc<DeviceState>)| {
-            let marks = device.recent.iter().map(|(id, stream)| Some((*id, stream.as_mark()?)));
-            let (marks, archive_slot) = (marks.collect::<Option<_>>()?, device.archive_slot);
-            (device.highest_time() == 0).then(|| (name.clone(), OldDevice { marks, archive_slot }))
-        };
-        let old = OldState {
-            version: self.version,
-            epoch: self.epoch,
-            mode: self.mode,
-            keep_captures: self.keep_captures,
-            captures: self.captures,
-            last_upsert: self.last_upsert,
-            devices: self.devices.iter().map(device).collect::<Option<_>>()?,
-            requests: self.requests.clone(),
-            forgotten_slot: self.forgotten_slot,
-            deleted_slot: self.deleted_slot,
-            is_deleted: self.is_deleted,
-            uploads_fence: self.uploads_fence,
-            upload_periods: self.upload_periods.clone(),
-            carried: self.carried.clone(),
-            is_new: self.is_new,
-            last_held_slot: self.last_held_slot,
-            generations: self.fences.generations.clone(),
-            acknowledged: self.acknowledged,
-            gaps: self.fences.gaps.clone(),
-        };
-        self.fences.upgraded.is_empty().then_some(old)
-    }
 }
 
 impl Layout for ArchivedStreams {
@@ -302,10 +217,5 @@ impl Layout for ArchivedStreams {
 
     fn from_old(marks: Self::Old) -> ArchivedStreams {
         ArchivedStreams(marks.into_iter().map(|(id, mark)| (id, Stream::of_mark(mark))).collect())
-    }
-
-    fn to_old(&self) -> Option<impl Serialize> {
-        let marks = self.0.iter().map(|(id, stream)| Some((*id, stream.as_mark()?)));
-        marks.collect::<Option<Self::Old>>()
     }
 }

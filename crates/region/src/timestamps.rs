@@ -111,18 +111,16 @@ impl Timestamps {
     }
 
     /// Those of a write that may concern any id of the region. It leaves the ids that are ahead of a
-    /// backlog to the publisher, if that `knows_backlogs`. Release 0.3.0's needs times that beat them all.
+    /// backlog to the publisher.
     pub(super) fn of_whole_region(
         read: &KnownTimes,
         state: &RegionState,
         sweep: Sweep,
-        knows_backlogs: bool,
     ) -> Timestamps {
         let names = state.devices.keys().cloned();
         let mut all = KnownTimes::from_iter(names.map(|name| (name, KnownTime::default())));
         all.extend(read.clone());
         Timestamps::new(&all, state, |known, device| match sweep {
-            _ if !knows_backlogs => state.highest_time(device).max(known.highest()),
             Sweep::Records => known.of_record(device, state),
             Sweep::Deletes => known.of_delete(device, state),
         })

@@ -10,7 +10,6 @@ use cellsync_protocol::{Digest, check_name, split_capture_id};
 use cellsync_publisher::ImportIds;
 use cellsync_region::history::{Change, History};
 use cellsync_region::{Head, Ticket, Write};
-use cellsync_store::Format;
 use cellsync_store::overtaken;
 use futures::FutureExt;
 
@@ -136,9 +135,7 @@ impl Cloud {
             return Err(Error::Unavailable("the import's parts expired meanwhile".into()));
         }
         // A store that loses its last snapshots must still show that the import can't be skipped.
-        if self.context.store.format() >= Format::Fourth {
-            served.log().submit(Write::ImportPublished(version)).await?;
-        }
+        served.log().submit(Write::ImportPublished(version)).await?;
         // Later writes may be published by now, and every copy of the request gets one answer.
         let count = served.publication.count_at(version).await?.ok_or_else(|| {
             Error::AnswerLost("the version that it made is no longer kept".into())
@@ -207,7 +204,6 @@ impl Cloud {
                 .await?;
             let write = Write::Import {
                 times,
-                knows_backlogs: self.cluster.is_of_one_release(),
                 ticket,
                 parts: parts.into(),
                 checked_at: (!overwrite).then_some(head.state.version),

@@ -17,6 +17,7 @@ pub(crate) mod health;
 mod history;
 mod import;
 mod jobs;
+mod old_nodes;
 mod once;
 mod overdue;
 mod reachability;
@@ -89,13 +90,21 @@ impl Node {
         let store_now_ms = probe(&context).await?.filter(|_| context.tuning.store_has_own_clock);
         check_not_unfinished(&context.store).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
+        Box::pin(cloud.check_no_node_is_too_old()).await?;
         cloud.context.store.bind(cloud.context.host.random()).await?;
-        if cloud.is_unrestored().await? {
+        // A copy stays as `backup` left it until it is restored.
+        let is_unrestored = cloud.is_unrestored().await?;
+        if is_unrestored {
             tracing::warn!("{}", Error::unrestored());
+        } else {
+            cloud.bar_old_nodes().await?;
         }
         cloud.start_clock(store_now_ms).await?;
         Box::pin(cloud.look_for_closure()).await?;
-        cloud.prepare_format().await?;
+        let lacks_history = cloud.control.refresh().await?.state.history().is_none();
+        if lacks_history && !is_unrestored && !Box::pin(cloud.is_closed()).await? {
+            cloud.require_history().await?;
+        }
         cloud.cluster.beat().await?;
         cloud.begin_audit().await?;
         Ok(Node { cloud, _cache_lock: Arc::new(lock) })

@@ -9,7 +9,6 @@ use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 
 use crate::rig::*;
-use crate::upgrade::start_old_node;
 
 const CHANGE: &str = "POST /v1/regions/north/changes";
 
@@ -119,20 +118,6 @@ async fn a_witness_counts_though_the_snapshot_has_taken_other_writes_or_lacks_it
     }
     assert_eq!(poll(&newcomer, &node, &seen).await, closed());
     assert!(is_read_only(&node).await);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_snapshot_from_before_the_switch_to_format_4_is_found_out_too() {
-    let cluster = Cluster::new(Tuning::default());
-    let old = start_old_node(&cluster, 3, seconds(1)).await;
-    let lost = cluster.start().await;
-    old.abort();
-    cluster.objects.delete(&"nodes/old-3".into()).await.unwrap();
-    let tablet = Tablet::enroll(&lost, "t", "north").await;
-    let snapshot = cluster.backup();
-    lost.upsert("north", &["a"]).await;
-    let seen = witnesses(&tablet, &lost).await;
-    assert_eq!(poll(&tablet, &snapshot.start_idle().await, &seen).await, closed());
 }
 
 #[tokio::test(start_paused = true)]

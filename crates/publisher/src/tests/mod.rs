@@ -28,7 +28,7 @@ use cellsync_region::DeviceTimes;
 use cellsync_region::history::{Change, Commit, History, LoggedChange, RawRecord, Undo};
 use cellsync_replica::{Part, Replica, Sink, Source};
 use cellsync_store::context::{Context, Tuning};
-use cellsync_store::{Error, Format, Result};
+use cellsync_store::{Error, Result};
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
@@ -223,7 +223,6 @@ struct World {
     tuning: PublishTuning,
     host: Host,
     rng: ChaCha8Rng,
-    format: Format,
 }
 
 impl World {
@@ -234,7 +233,6 @@ impl World {
             tuning,
             host: Host::simulated(MemoryDisk::new(seed), seed),
             rng: ChaCha8Rng::seed_from_u64(seed),
-            format: Format::NEWEST,
         }
     }
 
@@ -246,7 +244,6 @@ impl World {
     fn node_on(&mut self, disk: Arc<MemoryDisk>) -> Publisher {
         let host = Host { disk, ..self.host.clone() };
         let context = Context::new("node", host, self.objects.clone(), Tuning::default());
-        context.store.note_format(self.format);
         Publisher::new(context, "/cache".into(), &collection(), self.tuning.clone()).unwrap()
     }
 

@@ -293,7 +293,7 @@ impl Copier<'_> {
             // The regions' logs rest on these two, each of which changes only a few times ever.
             let newest = read_control(from).await?;
             if collection_id(&newest) == collection_id(&control)
-                && from.store.format() <= to.store.format()
+                && newest.history().is_some() == control.history().is_some()
             {
                 break control;
             }
@@ -358,7 +358,7 @@ impl Copier<'_> {
         while Instant::now() < deadline && with_retries(|| self.from.is_empty(&slots)).await? {
             sleep(PAUSE).await;
         }
-        self.read_feed_notes(&log).await?;
+        self.defer_notes(vec![format!("{log}/acknowledged").into()]).await?;
         let conflicts = self.folder(format!("{log}/conflicts"), Content::Sealed).await?;
         self.note_obsolete(conflicts.only_copied());
         let copy_referred = || async {
@@ -372,18 +372,6 @@ impl Copier<'_> {
             Ok(())
         };
         self.logs_and(&[editions_of(&name), log.clone()], copy_referred).await
-    }
-
-    async fn read_feed_notes(&self, log: &str) -> Result<()> {
-        let reads = self.list_both(format!("{log}/read")).await?;
-        let mut paths = Vec::from_iter(reads.stored.keys().cloned());
-        // A higher count replaces a lower one.
-        let highest = paths.iter().filter_map(cellsync_store::leading_number).max();
-        self.note_obsolete(reads.only_copied().filter(|path| {
-            cellsync_store::leading_number(path).is_some_and(|count| Some(count) < highest)
-        }));
-        paths.push(format!("{log}/acknowledged").into());
-        self.defer_notes(paths).await
     }
 
     /// Reads notes now, which the copy takes once the run has succeeded.

@@ -231,9 +231,6 @@ impl Cloud {
         report: &mut Report,
     ) -> Result<()> {
         let own = self.region(&region.name);
-        if region.log.reads().await?.count().is_some() {
-            own.note_lost_reader().await?;
-        }
         for _ in 0..ATTEMPTS {
             if let Some(Graft { backup, end, counts, first_unpromoted }) = &region.graft {
                 if !own.graft(backup, &region.log, end, *first_unpromoted).await? {

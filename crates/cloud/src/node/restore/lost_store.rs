@@ -12,7 +12,7 @@ use cellsync_admin::{Carried, Restore};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, Ticket};
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip, is_passed_over};
-use cellsync_store::{AUTHORITY, Format, Store, overtaken};
+use cellsync_store::{AUTHORITY, Store, overtaken};
 use object_store::path::Path;
 
 use super::Issued;
@@ -179,7 +179,6 @@ impl Cloud {
         // Or else what is salvaged would be as old as the backup, once a lost slot has shown the time.
         self.context.clock.reach(lost.cloud.context.steady_unix_ms());
         // The control log comes last, as a name with no log passes for damage.
-        self.context.store.note_format(Format::NEWEST);
         self.context.store.copy_missing(&lost.cloud.context.store, &"uploads".into()).await?;
         let (mut versions, mut jobs) = (BTreeMap::new(), Vec::new());
         for region in regions {

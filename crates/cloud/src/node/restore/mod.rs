@@ -22,7 +22,7 @@ pub(super) use awaited::AwaitedRestore;
 use cellsync_admin::{Action, Restore, Restored};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, KeyId, Write};
-use cellsync_store::{Format, IDENTITY};
+use cellsync_store::IDENTITY;
 use futures::FutureExt;
 use mend::unless_damaged;
 use object_store::path::Path;
@@ -96,7 +96,6 @@ impl Cloud {
             self.check_is_other_store_of_this_cloud(lost).await?;
             damage = Box::pin(self.mend_from(lost)).await?;
         }
-        self.check_nodes_read(Format::NEWEST).await?;
         let mut issued = Issued { version: above, ..Issued::default() };
         let lost_ends = match accept_loss {
             true => Box::pin(self.accept_lost_ends(&mut issued)).await?,
@@ -124,10 +123,6 @@ impl Cloud {
             self.require_history().await?;
             Box::pin(self.log_pending_revocations()).await?;
             let (version, versions) = Box::pin(self.jump_versions(&mut issued, command)).await?;
-            // Nothing says whether the lost feeds had readers.
-            for region in versions.keys().filter(|_| lost.is_none()) {
-                self.region(region).note_lost_reader().await?;
-            }
             let faults = Box::pin(self.verify()).await?.faults;
             if faults.iter().any(|fault| !damage.contains(fault))
                 && (lost.is_some() || !accept_loss)

@@ -66,6 +66,7 @@ impl Cloud {
             .chain(regions.iter().filter_map(change_rate_warning))
             .chain(lagging)
             .chain(self.time_warnings().await?)
+            .chain(self.old_node_warnings())
             .chain(progress.iter().filter_map(stranded_captures_warning))
             .chain(old_codes_warning(&progress))
             .collect();

@@ -273,23 +273,29 @@ async fn a_device_that_never_arrives_loses_its_old_region_a_month_after_it_first
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_regions_deletion_is_followed_by_the_deletes_that_went_ahead_of_a_backlog() {
-    let node = Cluster::lone().await;
-    let device = Device::enroll(&node, "north").await;
-    node.upsert("north", &["x"]).await;
-    let announced = vec![write_id((1, 2)), write_id((2, 1))];
-    let head = UploadHead { announced, ..asking(&[(1, NORTH), (2, None)]) };
-    device.ask(&node, &head, &[everywhere((2, 1), &[delete("a", 30)])]).await;
-    device.move_to(&node, "south").await;
-    let (before, _) = node.region("north").await;
-    node.ok("DELETE /v1/regions/north", Value::Null).await;
-    node.ok("PUT /v1/regions/north", json!({})).await;
-    // Release 0.3.0 publishes the same records only with that second version.
-    assert_eq!(node.region("north").await, (before + 2, 0));
-    device.ask(&node, &head, &[home((1, 1), &[add("a", 10), add("b", 20)])]).await;
-    assert_eq!(node.region("north").await, (before + 3, 1));
-    assert_eq!(payload(&node, "north", "t/b").await, 20);
-    assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+async fn a_regions_deletion_keeps_the_deletes_that_went_ahead_of_a_backlog() {
+    for (mode, is_published) in [("share", true), ("share", false), ("hold", true), ("hold", false)]
+    {
+        let node = Cluster::new(Tuning::default()).start_idle().await;
+        let device = Device::enroll(&node, "north").await;
+        node.upsert("north", &["x"]).await;
+        let announced = vec![write_id((1, 2)), write_id((2, 1))];
+        let head = UploadHead { announced, ..asking(&[(1, NORTH), (2, None)]) };
+        device.ask(&node, &head, &[everywhere((2, 1), &[delete("a", 30)])]).await;
+        device.move_to(&node, "south").await;
+        if is_published {
+            node.region("north").await;
+        }
+        node.ok("DELETE /v1/regions/north", Value::Null).await;
+        node.ok("PUT /v1/regions/north", json!({"captures": mode})).await;
+        device.ask(&node, &head, &[home((1, 1), &[add("a", 10), add("b", 20)])]).await;
+        if mode == "hold" {
+            node.ok("POST /v1/regions/north/promote", json!({"ids": ["t/a", "t/b"]})).await;
+        }
+        assert_eq!(node.region("north").await.1, 1, "{mode}");
+        assert_eq!(payload(&node, "north", "t/b").await, 20);
+        assert_eq!(node.get("/v1/verify").await["faults"], json!([]));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,7 +62,7 @@ pub use conflicts::{Conflict, Folder};
 pub use entry::{LoggedDelete, Op};
 pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub use feed::{Cursor, FeedEntry};
-pub use frames::{from_format_1, open_frame};
+pub use frames::open_frame;
 pub use id_index::{Fingerprint, spans};
 pub use kept_commits::KeptCommits;
 pub use key_id::{Author, KeyId};

@@ -31,8 +31,6 @@ pub struct RecordedDates {
     shifts: BTreeMap<u64, i64>,
     /// Whether it has no others.
     is_whole: bool,
-    /// Whether a node of release 0.3.0 has answered, which keeps none.
-    pub is_unsupported: bool,
     /// The opens that the next request may give a date, even if its reply is lost.
     pub proposed: BTreeSet<u64>,
 }
@@ -43,13 +41,12 @@ impl RecordedDates {
         self.shifts.get(&open).copied().or(self.is_whole.then_some(0))
     }
 
-    pub(crate) fn take_reply(&mut self, asked: &[Date], shifts: Option<Vec<i64>>) {
-        self.is_unsupported |= shifts.is_none() && !asked.is_empty();
+    /// Says whether the reply has answered all that was `asked`.
+    pub(crate) fn take_reply(&mut self, asked: &[Date], shifts: Option<Vec<i64>>) -> bool {
         self.is_whole |= shifts.as_ref().is_some_and(Vec::is_empty);
         self.shifts.extend(asked.iter().map(|date| date.open).zip(shifts.into_iter().flatten()));
-        // No reply may keep a survey asking for ever.
         let is_answered =
             |date: &Date| self.shift_of(date.open).is_some_and(|it| it != 0 || date.shift == 0);
-        self.is_unsupported |= !asked.iter().all(is_answered);
+        asked.iter().all(is_answered)
     }
 }

@@ -20,20 +20,21 @@ use axum::extract::{Request, State};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cellsync_protocol::{Kind, WireError, routes, seal, v2};
+use cellsync_protocol::v2::{self, UploadReply};
+use cellsync_protocol::{WireError, routes};
 use cellsync_region::caller::Caller;
 use cellsync_server::ApiError;
-pub(super) use chunk::Chunk;
+use chunk::Chunk;
 use envelopes::Envelopes;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-pub(super) use writer_call::{relayed_caller, serve_writer_call};
+pub(super) use writer_call::serve_writer_call;
 
 use super::auth::{Access, Need, token_revoked};
 use super::defer::BodyEnd;
 use super::relay::admit;
 use super::sync::reply;
-use super::{Answer, RegionName, Shared, refuse, release_0_2};
+use super::{Answer, RegionName, Shared, refuse, too_old};
 use crate::admission::{Exchange, Permit, Reservation};
 use crate::node::Cloud;
 
@@ -134,7 +135,7 @@ impl Uploader {
             self.cloud.context.detach(self.caller.asks_for(logging)).await??;
 
         let logging_ms = [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())];
-        Ok((logging_ms, self.upload_to(), reply(answer.sealed)).into_response())
+        Ok((logging_ms, self.upload_to(), reply(v2::seal(&answer))).into_response())
     }
 
     /// Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
@@ -148,7 +149,7 @@ impl Uploader {
         mut envelopes: Envelopes,
         body_end: BodyEnd,
         turn: &mut Turn,
-    ) -> Answer<(ChunkReply, Instant)> {
+    ) -> Answer<(UploadReply, Instant)> {
         let (mut head, mut logged) = (None, None);
         let outcome = loop {
             // A chunk that comes in time is checked as it is logged.
@@ -180,7 +181,7 @@ impl Uploader {
                     self.cloud.budget.confirmed_after(began.elapsed());
                 }
                 match answer {
-                    Ok(answer) if answer.is_refusal || began.elapsed() > OVERLOADED => {
+                    Ok(answer) if answer.refused.is_some() || began.elapsed() > OVERLOADED => {
                         break Ok(answer);
                     }
                     Ok(answer) => logged = Some(answer),
@@ -198,24 +199,13 @@ impl Uploader {
         Ok((outcome?, last_read))
     }
 
-    async fn log(&self, head: &Bytes, frames: Vec<Bytes>, weight: usize) -> Answer<ChunkReply> {
+    async fn log(&self, head: &Bytes, frames: Vec<Bytes>, weight: usize) -> Answer<UploadReply> {
         let Uploader { cloud, region, parts: request, .. } = self;
         let chunk = Chunk { cloud, region, request, head, frames, weight };
-        if Kind::UploadHeadV2.is_kind_of(head) {
-            let reply = Box::pin(writes::log(&chunk)).await?;
-            return Ok(ChunkReply {
-                sealed: v2::seal(&reply),
-                is_refusal: reply.refused.is_some(),
-            });
+        if too_old::is_old_head(head) {
+            Box::pin(chunk.authorize()).await?;
+            return Err(too_old::refusal());
         }
-        let reply = Box::pin(release_0_2::log_chunk(chunk)).await?;
-        Ok(ChunkReply { sealed: seal(&reply), is_refusal: reply.refused.is_some() })
+        Box::pin(writes::log(&chunk)).await
     }
-}
-
-/// An upload is answered as its last chunk was.
-struct ChunkReply {
-    sealed: Vec<u8>,
-    /// Whether it names a write that the cloud will never take.
-    is_refusal: bool,
 }

@@ -164,18 +164,6 @@ impl Cloud {
         Ok(())
     }
 
-    /// Readies `region` for a device's upload. If it is deleted, the upload's commit makes it again.
-    pub async fn prepare_for_upload(&self, control: &Control, region: &str) -> Result<()> {
-        if !control.regions.contains(region) {
-            return self.prepare(control, region, None).await.map(drop);
-        }
-        if let captures @ Some(_) = control.default_captures {
-            self.region(region)
-                .set_first_settings(RegionSettings { captures, keep_captures: None }, false);
-        }
-        Ok(())
-    }
-
     /// Readies `region` for a write whose vectors, if any, were checked against `draft`: it fixes
     /// the collection and creates the region if `control` shows that to be needed.
     pub async fn prepare(

@@ -48,7 +48,8 @@ pub struct UploadHead {
     /// the frames' writes, and the reply should say which. Only release 0.4.0 sends it.
     #[n(8)]
     pub uncontested_time: Option<u64>,
-    /// Whether the reply should have [`StreamStatus::is_held`].
+    /// Asks a node of 0.4.0 for [`StreamStatus::is_held`]. Tablets before 0.4.0 leave it out, and are
+    /// refused for that.
     #[n(9)]
     pub asks_mode: Option<bool>,
     /// There is none unless the frames have writes from before a restore that has lost some.
@@ -177,7 +178,7 @@ pub struct StreamStatus {
     /// Those of the upload's writes whose ids have later ones, if [`UploadHead::uncontested_time`] was passed.
     #[n(2)]
     pub overruled: Option<SeqSet>,
-    /// Whether the stream's region holds its captures now, if the upload has asked that.
+    /// Whether the stream's region holds its captures now.
     #[n(3)]
     pub is_held: Option<bool>,
 }
@@ -213,7 +214,7 @@ pub struct UploadReply {
     #[n(4)]
     pub damaged_regions: Vec<String>,
     /// The shift that is recorded for each of [`UploadHead::dates`], or 0. It is empty if the device
-    /// has no dates at all. Release 0.3.0 keeps none, and leaves this out.
+    /// has no dates at all.
     #[n(5)]
     pub shifts: Option<Vec<i64>>,
     /// In a survey, whether the back office has written to the device's ids with the history's floor

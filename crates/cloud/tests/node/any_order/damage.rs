@@ -90,33 +90,6 @@ async fn a_region_that_has_lost_every_blob_stops_and_publishes_a_delete_after_a_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tablet_of_0_2_gets_no_step_without_its_receipts_whichever_blob_is_lost() {
-    let sound = Cluster::new(Tuning::tiny());
-    let node = sound.start().await;
-    let tablet = crate::rig::OldTablet::enroll(&node, "old", "north").await;
-    node.ok("PUT /v1/regions/north", json!({"captures": "share"})).await;
-    tablet.capture(&node, 1).await;
-    node.upsert("north", &["a", "b", "c"]).await;
-    wait(400).await;
-    sound.kill(&node);
-    for blob in sound.stored(BLOBS).await.keys() {
-        let (node, poll) = (without(&sound, [blob]).await.start().await, Default::default());
-        _ = tablet.poll(&node, &poll).await;
-        wait(10).await;
-        let renamed = crate::rig::OldTablet::enroll(&node, "new", "north").await;
-        renamed.capture(&node, 1).await;
-        _ = renamed.poll(&node, &poll).await;
-        wait(10).await;
-        assert!(matches!(renamed.poll(&node, &poll).await.unwrap().next, Next::Step(_)), "{blob}");
-
-        let next = tablet.poll(&node, &poll).await.map(|reply| reply.next);
-        let has_receipts = matches!(&next, Ok(Next::Step(step)) if step.receipts_after == Some(0));
-        assert!(has_receipts || matches!(next, Err(500)), "{blob}: {next:?}");
-        tablet.capture(&node, 2).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_delete_that_is_logged_while_all_blobs_are_lost_is_published_once_they_are_back() {
     let (sound, device) = with_old_blobs().await;
     let blobs = sound.stored(BLOBS).await;
@@ -140,7 +113,7 @@ async fn a_store_that_refuses_dates_fails_only_the_surveys_that_bring_a_new_one(
     let status = async |open, shift| {
         let head = UploadHead { dates: Some(vec![Date { open, shift }]), ..survey(&[]) };
         let line = format!("POST {}", cellsync_protocol::routes::upload("north"));
-        node.with_key(&device.old.token).send_bytes(&line, body(&head, &[])).await.status()
+        node.with_key(&device.token).send_bytes(&line, body(&head, &[])).await.status()
     };
     assert_eq!(status(1, 5).await, 200);
     *node.link.refused.lock() = Some("dates/");

@@ -188,6 +188,9 @@ impl<T: Tablet> Syncer<T> {
             }
         }
         let activity = Activity::Upload(queue.destination().clone());
+        if let Some(outcome) = self.ask_before_sending(uploads, queue.destination(), budget).await {
+            return (activity, outcome.map(|()| Uploaded::Nothing));
+        }
         (activity, self.send_next(uploads, queue, goal, budget).await)
     }
 

@@ -22,6 +22,7 @@ mod c35b7ec {
     mod both_upgraded;
     mod calibrated;
     mod conversion;
+    mod dropped;
     mod files;
     mod health;
     mod recovery;

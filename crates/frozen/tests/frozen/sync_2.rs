@@ -41,6 +41,15 @@ impl Meaning {
             let mut reply: UploadReply = v2::open(message).unwrap();
             self.take_variable_parts(&mut reply.standing);
             self.messages.push(v2::seal(&reply));
+        } else if Kind::ReceiptsV2.is_kind_of(message) {
+            let mut page: v2::ReceiptPage = v2::open(message).unwrap();
+            for receipt in &mut page.receipts {
+                // The recorded releases skip this field.
+                if let v2::Receipt::Winner { check, .. } = receipt {
+                    *check = None;
+                }
+            }
+            self.messages.push(v2::seal(&page));
         } else {
             self.messages.push(message.to_vec());
         }

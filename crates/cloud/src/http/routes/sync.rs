@@ -20,6 +20,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
     vec![
         ("/sync/v1/regions/{region}/poll", serve.naming_writer(serve.taking_in(poll))),
         ("/sync/v1/regions/{region}/fetch", serve.naming_writer(download(post(download::fetch)))),
+        ("/sync/v1/regions/{region}/doubts", download(post(crate::http::lookup::settle_doubts))),
         ("/sync/v1/regions/{region}/packs/{digest}", download(get(download::pack))),
         ("/sync/v1/regions/{region}/records/{name}", download(get(download::records))),
     ]

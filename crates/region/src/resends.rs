@@ -36,6 +36,11 @@ pub struct Loss {
     pub version: u64,
     /// So did every slot from after this time of the store, if the device has named one.
     pub store_ms: Option<u64>,
+    /// So did every slot dated after this, and before `restored_ms`. After a reboot, a snapshot's own
+    /// time lags by its whole age.
+    pub calendar_ms: Option<u64>,
+    /// When the last such restore was.
+    pub restored_ms: u64,
 }
 
 /// An upload that may have lost writes, with what has followed those.
@@ -267,7 +272,10 @@ impl Replay {
     async fn first_slot_after(&self, loss: Loss, head: &Head) -> Result<u64> {
         let is_later = async |number| {
             let slot = self.slot(number).await?;
-            let is_younger = loss.store_ms.is_some_and(|ms| slot.steady_unix_ms() > ms);
+            let is_younger = loss.store_ms.is_some_and(|ms| slot.steady_unix_ms() > ms)
+                || loss
+                    .calendar_ms
+                    .is_some_and(|ms| slot.unix_ms > ms && slot.unix_ms <= loss.restored_ms);
             Result::Ok(slot.entry.version >= loss.version || is_younger)
         };
         let (mut first, mut last) =

@@ -62,6 +62,9 @@ pub struct RegionState {
     pub fences: Fences,
     #[serde(default)]
     pub lost_times: LostTimes,
+    /// The latest date that any writer's calendar has given a slot. A checkpoint of release 0.4.0 drops it.
+    #[serde(default)]
+    pub latest_slot_ms: u64,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -124,6 +127,7 @@ impl Default for RegionState {
             acknowledged: Cursor::default(),
             fences: Fences::default(),
             lost_times: LostTimes::default(),
+            latest_slot_ms: 0,
             verdicts: Verdicts::default(),
         }
     }
@@ -243,7 +247,7 @@ impl RegionState {
     fn apply_timestamps(&mut self, timestamps: &Timestamps) {
         for (device, time) in timestamps.times() {
             // Any id with a slash gets the floor, and the state must not grow with such records.
-            let is_kept = time > timestamps.floor() || self.devices.contains_key(device);
+            let is_kept = timestamps.is_notable(device, time) || self.devices.contains_key(device);
             if is_kept && time > self.highest_time(device) {
                 self.device_mut(device).highest_office_time = time;
             }
@@ -371,6 +375,7 @@ impl State for RegionState {
     }
 
     fn note_time(&mut self, entry: &Entry, Written { unix_ms, store_ms }: Written) {
+        self.latest_slot_ms = unix_ms.max(self.latest_slot_ms);
         let logged_ms = unix_ms.max(store_ms.unwrap_or(0));
         for upload in entry.ops.iter().filter_map(Op::upload) {
             let time = self.highest_own_time(&upload.device);

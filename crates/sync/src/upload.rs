@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{Question, UploadHead, UploadReply, seal};
+use cellsync_protocol::v2::{Question, UploadHead, UploadReply, Witness, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId, WireError, routes};
 use tokio::time::Instant;
 
@@ -215,6 +215,7 @@ impl<T: Tablet> Syncer<T> {
         let questions = carried.questions().collect();
         let head = UploadHead {
             questions,
+            witnesses: self.witnesses_of_writes(destination, budget),
             asks_mode: Some(true),
             asks_others: Some(true),
             ..Default::default()
@@ -302,7 +303,8 @@ impl<T: Tablet> Syncer<T> {
         }
         let destination = queue.destination().clone();
         self.tablet.settle_frames(true);
-        let Some(batch) = self.read_batch(uploads, queue, goal, budget).await? else {
+        let witnesses = self.witnesses_of_writes(&destination, budget);
+        let Some(batch) = self.read_batch(uploads, queue, witnesses, goal, budget).await? else {
             return Ok(Uploaded::Nothing);
         };
         // These hold until the reply, also if this future is dropped.
@@ -403,6 +405,7 @@ impl<T: Tablet> Syncer<T> {
         &self,
         uploads: &mut Uploads,
         queue: Queue,
+        witnesses: Vec<Witness>,
         goal: &Goal,
         budget: &Budget,
     ) -> Attempt<Option<Batch>> {
@@ -417,6 +420,7 @@ impl<T: Tablet> Syncer<T> {
             time_floor: uploads.time_floor,
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
+            witnesses,
             bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
             frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
             max_bytes,

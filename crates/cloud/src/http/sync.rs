@@ -116,7 +116,8 @@ pub(super) async fn answer(
         let position = LogPosition { slot: head.slot, digest: head.digest };
         (region, position, head.state.highest_own_time(&access.device))
     });
-    let standing = standing::standing(cloud, access, end.into_iter())?;
+    let latest_slot_ms = head.as_ref().map_or(0, |head| head.state.latest_slot_ms);
+    let standing = standing::standing(cloud, access, end.into_iter(), latest_slot_ms)?;
     let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
     let next_round_ms =
         holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);

@@ -79,9 +79,7 @@ pub struct HomeFacts {
     /// The numbers of the adds that the region held when it confirmed them.
     #[n(8)]
     pub held: Option<SeqSet>,
-    /// The numbers of the adds that receipts have shown to be shared.
-    #[n(10)]
-    pub shared: Option<SeqSet>,
+    // Release 0.4.0 has used the index 10.
     /// The adds whose keys a receipt has named for another id, by number, each with its own id's check.
     #[n(11)]
     pub twins: Option<BTreeMap<u64, IdCheck>>,

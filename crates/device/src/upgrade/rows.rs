@@ -234,7 +234,6 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         converted_through: last,
         in_step_ms: None,
         held: None,
-        shared: None,
         twins: None,
         doubted_ends: None,
     };

@@ -78,10 +78,14 @@ pub struct Resent {
     /// A version that came after they were first sent, and so did all above it.
     #[n(3)]
     pub version: Option<u64>,
-    /// Whether all the adds among these frames were shared.
+    /// Only release 0.4.0 sets or reads this. Its nodes need a value here once a field follows.
     #[cbor(n(4), default)]
     #[serde(default)]
     pub were_shared: bool,
+    /// The highest [`Standing::calendar_ms`] up to that reply. It comes with `store_ms`.
+    #[n(5)]
+    #[serde(default)]
+    pub calendar_ms: Option<u64>,
 }
 
 /// How far the writes that an open made before its survey were moved. A right calendar's move by 1.
@@ -217,7 +221,7 @@ pub struct UploadReply {
     /// has no dates at all.
     #[n(5)]
     pub shifts: Option<Vec<i64>>,
-    /// In a survey, whether the back office has written to the device's ids with the history's floor
+    /// In a survey, whether the back office has written to the device's ids with a restore's floor
     /// as its time, or with 1 if there is no floor.
     #[n(6)]
     pub is_floor_used: Option<bool>,

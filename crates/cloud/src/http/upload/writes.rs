@@ -161,9 +161,14 @@ async fn log_in_regions(
     });
     let ends =
         reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
-    let standing = standing::standing(chunk.cloud, access, ends)?;
+    let latest_slot_ms = reports.values().map(|report| report.latest_slot_ms).fold(0, u64::max);
+    let standing = standing::standing(chunk.cloud, access, ends, latest_slot_ms)?;
     let steady_for_ms = standing.node_ms.map(|_| chunk.cloud.context.clock.steady_for_ms());
-    let is_at_floor = |report: &RegionReport| report.highest_time == standing.time_floor.max(1);
+    // Only a floor takes the back office above the device's own times, and a later restore may have moved it.
+    let is_at_floor = |report: &RegionReport| {
+        report.highest_time == standing.time_floor.max(1)
+            || report.highest_time > standing.highest_time
+    };
     let is_floor_used = head.survey && reports.values().any(is_at_floor);
     let uncontested = head.uncontested_time.filter(|_| has_writes && refused.is_none());
     // A folder's own later write may hide another's. But it sends its adds in order, after its

@@ -939,7 +939,7 @@ components:
         dim: {type: [integer, "null"], minimum: 2, maximum: 4096}
         metric: {enum: [cosine, l2, dot], default: cosine}
         model: {type: [string, "null"]}
-        dtype: {enum: [f32, f16], default: f32}
+        dtype: {enum: [f32, f16], default: f32, description: A new collection can't have f16 under l2.}
         captures: {$ref: "#/components/schemas/CaptureMode", description: The mode of new regions. Absent until it is set.}
     RegionSettings:
       type: object

@@ -77,6 +77,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [sets-of-write-ids](sets-of-write-ids.md) | A region keeps the set of write ids that it has. |
 | [last-writer-in-the-publisher](last-writer-in-the-publisher.md) | The publisher keeps each id's highest timestamp. |
 | [one-live-format](one-live-format.md) | Nodes mix only with the release before, and stored fields have names. |
+| [refusing-old-nodes](refusing-old-nodes.md) | One object keeps 0.3.0 off a store, so no new format shuts 0.4.0 out. |
 | [a-store-that-has-gone-back](a-store-that-has-gone-back.md) | Signed witnesses close a cloud whose store has gone back. |
 | [grafting-a-lost-store](grafting-a-lost-store.md) | A restore grafts the lost logs, and uses no date. |
 | [damaged-blobs](damaged-blobs.md) | A damaged blob is made again, and stops no region. |
@@ -107,7 +108,8 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [http-search](http-search.md) | What a search over HTTP costs, and how that was cut. |
 | [bindings](bindings.md) | How the bindings are made and tested without their platforms. |
 | [simulator](simulator.md), [simulator-progress](simulator-progress.md) | The simulator judges what clients see, and bounds every wait. |
-| [porting-the-test-tablet](porting-the-test-tablet.md) | The node tests speak today's protocol, and which of them still speak 0.2.0's. |
+| [porting-the-test-tablet](porting-the-test-tablet.md) | The node tests speak today's protocol. |
+| [refusing-old-tablets](refusing-old-tablets.md) | How the cloud knows a tablet before 0.4.0, and what stays for stored data. |
 | [history-checker](history-checker.md) | The promises are checked from outside, on real processes. |
 | [benchmark-queries](benchmark-queries.md) | The benchmark asks hard and filtered queries, of records with payloads. |
 | [peer-comparison](peer-comparison.md) | Each peer is given its best settings. |

@@ -34,7 +34,7 @@ This is release 0.4.0, with `UNUSUAL=1 restores.py 100 156`: 156 histories, 14,0
 An earlier run of the same seeds had those 24, and 28 more, which depend on whether a sync's upload or its poll reaches a snapshot first.
 Of those, 16 are the product's: [the snapshot's reply misleads the tablet](bugs/open-resends-misjudge-the-last-reply.md), which takes only one restore. The other 12 were the model's fault, as told below.
 
-Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/open-versions-ahead-of-a-lossy-restore.md). The model now waits between restores.
+Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/open-versions-ahead-of-a-lossy-restore.md). A restore now waits for the calendar.
 
 With the fixes for the last reply, seeds 221 and 226 differ in no key. Seed 143 differs in two, with or without them. Both have a patch that was repeated behind a resend, which a whole restore now keeps and the model drops.
 
@@ -69,6 +69,8 @@ Both were staged by hand. [A fast calendar undoes a delete after a lossy restore
 - **That the snapshot's reply depended on a pause.** One run without it failed, and the next five didn't. The script now delays the poll.
 
 ## What it leaves out
+
+It doesn't know that a whole restore now keeps a patch that was repeated behind a resend, even in a backup from before that patch. Seed 143 differs in two keys for that.
 
 Rollbacks, imports, moves, changes of mode, deleted regions, wrong calendars, lost replies, damage, several nodes and buckets.
 `DOCTOR=1` makes the model forget the lost store's deletes. It then differed in three of five histories, and no other check has been falsified.

@@ -25,14 +25,10 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [A deleted record under a lost index of originals isn't erased](bugs/open-erasure-under-a-lost-index.md)
 - [An export of a feed with a corrected capture can't be imported](bugs/feed-export-with-a-correction.md)
 - [The names of former regions fill small syncs](bugs/open-former-regions-fill-small-syncs.md)
-- [Half precision loses vectors whose dimensions have different large offsets](bugs/open-half-precision-with-uneven-offsets.md)
-- [Recall is just under 0.95 behind a hundred hidden hits in a large region](bugs/open-hidden-hits-in-a-large-region.md)
 - [A lone node doesn't notice a full link](bugs/open-lone-node-on-a-full-link.md)
 - [A loser isn't counted if its reply is lost and its folder's later write hides the winner](bugs/open-loser-behind-a-later-write.md)
 - [A lost edition and a lost blob silently undo a confirmed rollback](bugs/lost-edition-undoes-a-rollback.md)
-- [Recall is low where a huge value marks missing readings](bugs/open-marks-of-missing-values.md)
 - [A move in two steps stops deletes behind a node of 0.3.0](bugs/open-move-behind-an-old-node.md)
-- [The cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](bugs/open-old-tablets-resends.md)
 - [Python aborts at its exit inside a finalizer](bugs/open-python-aborts-at-exit-in-a-finalizer.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](bugs/open-repeated-wipes.md)
 - [A restore puts the erasure of a deleted record off](bugs/restore-puts-erasure-off.md)
@@ -44,20 +40,17 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [At twice their capacity over TLS, nodes confirm under 80% of it](bugs/open-tls-at-twice-the-capacity.md)
 - [The unluckiest tablets miss their limits](bugs/open-unluckiest-tablets-miss-their-limits.md)
 - [A region whose log can't be read stops the erasure of all uploads](bugs/open-unreadable-log-stops-erasure-of-uploads.md)
-- [Recall is low along directions that are fifty times weaker than the rest](bugs/open-very-weak-directions.md)
 - [Visits a month apart must each carry the list of cells](bugs/open-visits-too-short-for-the-cells.md)
 
 ## No time for a fix
 
 Options were weighed on paper at most.
 
-- [A closed cloud's revocation misses a paused node of 0.3.0](bugs/open-closed-clouds-revocation-misses-absent-nodes.md)
 - [A correction loses once a fast store's times have come](bugs/open-fast-stores-times-have-come.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/open-full-disk-drops-an-ended-capture.md)
 - [One damaged edition and a kill during a rollback stop a region](bugs/killed-rollback-to-a-damaged-edition.md)
 - [A slot that a lapsed update had sent lands in the restored backup](bugs/open-lapsed-updates-slot-lands-late.md)
 - [A lost newest edition forks a tablet that was seeded with it](bugs/open-lost-edition-forks-a-seeded-tablet.md)
-- [A lost newest edition forks a tablet of 0.2.0](bugs/open-lost-edition-forks-an-old-tablet.md)
 - [A lost newest floor stops the feed, promotions and backups](bugs/open-lost-floor.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/older-checkpoint-hides-a-lost-edition.md)

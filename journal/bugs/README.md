@@ -573,6 +573,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A backup kept erased records in a bucket with versioning](backup-to-a-versioned-bucket.md)
 - [The next release would have taken a node of 0.4.0 for one of 0.3.0](next-release-took-0-4-0-for-0-3-0.md)
 - [A writer that lost its races gained more rivals](contention-drew-more-writers.md)
+- [A tablet that had seen its region empty got no first download](empty-replica-got-no-first-download.md)
 - [A new image believed a date from before its enrolment](date-from-before-the-enrolment.md)
 - [The dates of many opens never fitted into a short one](dates-never-fitted-a-short-open.md)
 - [A region named `SlowDown` had its deletes fail](errors-name-in-a-key-failed-deletes.md)

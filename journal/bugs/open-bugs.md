@@ -8,8 +8,6 @@ The README's known issues list them. Most have a file of their own here, whose n
 - After a wipe on a read-only disk, a restart showed everything again until the next sync.
 - A tablet lost a region after a move away and back, and a kill, among nodes of two releases.
 - After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held.
-- After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
-- Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
 - Exports got 500 in seven random histories after the loss of the second newest edition, and were wrong in two after rollbacks with damaged editions. One backup failed `verify`. None of these repeated, and all came before [the fix for lost editions](lost-edition-undid-a-rollback.md).
 - Just after a restore, a sync beside a paused node took 6.7 s and 5.2 s, on a busy machine.
 
@@ -22,7 +20,6 @@ The README's known issues list them. Most have a file of their own here, whose n
 - Four of a tester's random histories of restores, with wrong calendars, differed from its model where 0.3.0 didn't. [Our model](../a-model-of-restores.md) has no wrong calendars.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
-- A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
 - Recall falls at the edges of float32: under l2 near 1e-24, for a saturated softmax, and for huge dimensions under dot.
 - A command's seven retries count over its whole run, so one import gave up at its eighth scattered 502. About 2% of kills of an import left a rerun with 409.
 - Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.

@@ -884,7 +884,7 @@ class Months:
         self.store, first, dtype = (
             self.place(),
             self.random.choice(list(RELEASES)),
-            self.random.choice(("f32", "f16")),
+            self.random.choice(("f32", "f32" if self.metric == "l2" else "f16")),
         )
         releases = self.random.choice((["new"] * 3, ["new", "0.4.0", "0.4.0"]))
         self.say("nodes of", first, "tablets of", releases, self.metric, dtype, "keep", self.keep)

@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet, Standing,
-    StreamStatus, Witness, WriteId,
+    Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet,
+    Standing, StreamStatus, Witness, WriteId,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};

@@ -12,7 +12,7 @@ from bucket import staged, vectors
 
 def main(rig, _):
     node = rig.node()
-    node.call("PUT", "/v1/collection", {"dim": 32, "metric": "l2", "dtype": "f16"})
+    node.call("PUT", "/v1/collection", {"dim": 32, "dtype": "f16"})
     ids = [f"r{at}" for at in range(40)]
     node.upsert("r", ids, vectors(40))
     rig.tablet("first", node.url).sync()

@@ -92,11 +92,6 @@ impl Served {
         self.reach(Goal::Version(version)).await
     }
 
-    /// See [`Region::check_end`].
-    pub async fn check_end(&self, _region: &str) -> Result<()> {
-        self.log().check_end().await
-    }
-
     /// Fails while damage keeps the region's confirmed writes from being published.
     pub(super) async fn check_publishable(self: &Arc<Self>) -> Result<()> {
         match self.publication.is_stopped() {

@@ -7,8 +7,8 @@
 //! that is added later is an `Option`.
 
 pub mod codes;
-mod doubts;
 mod conflicts;
+mod doubts;
 mod poll;
 mod receipts;
 mod seq_set;
@@ -21,8 +21,8 @@ use minicbor::{Decode, Encode};
 
 use crate::envelope::{UNPARSED, body_of, seal_body};
 use crate::{Kind, WireError};
-pub use doubts::{Doubt, Doubts, DoubtsReply, MAX_DOUBTS};
 pub use conflicts::{Conflict, ConflictCheck};
+pub use doubts::{Doubt, Doubts, DoubtsReply, MAX_DOUBTS};
 pub use poll::{Download, Health, Poll, PollReply, ROUND_INTERVAL};
 pub use receipts::{IdCheck, Receipt, ReceiptPage, Receipts, VectorHash};
 pub use seq_set::SeqSet;

@@ -2,35 +2,25 @@
 
 use std::cmp::Reverse;
 
-use axum::http::StatusCode;
 use cellsync_protocol::MAX_UPLOAD_STREAMS;
-use cellsync_protocol::v2::{LogPosition, Standing, Witness, codes};
+use cellsync_protocol::v2::{LogPosition, Standing, Witness};
 use cellsync_server::ApiError;
 
 use super::Answer;
 use super::auth::Access;
-use crate::Error;
 use crate::control::Control;
 use crate::node::Cloud;
 
-/// Upgrading the last node takes an operator some time.
-const UPGRADE_RETRY_S: u32 = 30;
 /// A survey must fit a small budget, so it has witnesses only of the former regions that were written last.
 const MAX_FORMER_WITNESSES: usize = 8;
 
-/// Gives the store the format that requests in format 2 need, unless a node of 0.2.0 is running.
+/// Gives a store of release 0.2.0 the history that requests in format 2 need.
 /// It comes before such a request is relayed, and after its token was found likely to be good.
 pub(super) async fn require_history(cloud: &Cloud) -> Answer<()> {
     if cloud.control.seen().is_some_and(|tip| tip.state.history().is_some()) {
         return Ok(());
     }
-    match Box::pin(cloud.require_history()).await {
-        Err(Error::Conflict(cause)) => {
-            let status = StatusCode::SERVICE_UNAVAILABLE;
-            Err(ApiError::new(status, codes::UPGRADE_PENDING, cause).retry_after(UPGRADE_RETRY_S))
-        }
-        outcome => Ok(outcome.map(drop)?),
-    }
+    Ok(Box::pin(cloud.require_history()).await.map(drop)?)
 }
 
 /// Refuses a device's request if its witnesses prove that the store has gone back.

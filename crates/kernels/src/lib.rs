@@ -8,6 +8,7 @@ pub mod bitmaps;
 mod cache;
 pub mod dense;
 mod isa;
+pub mod planes;
 pub mod signs;
 mod simd;
 pub mod trellis;

@@ -1,0 +1,243 @@
+//! How many disagreements to allow, so that a row at a given cosine is rarely dropped.
+//!
+//! Under a random rotation the query is a random direction, with sorted magnitudes `a`. A row at
+//! the cosine `c` is `c * a + sqrt(1 - c²) * z`, where `z` is a random direction at right angles.
+//! The table takes the first three cumulants of its disagreements, and from them their quantile.
+//! It uses only `libm` and basic arithmetic, so it is the same on every processor.
+
+use std::f64::consts::{FRAC_1_SQRT_2, FRAC_2_PI, PI};
+use std::sync::OnceLock;
+
+use super::{GROUP_ROWS, GROUPS, MOST_PLANES, STEP, Test};
+use crate::Isa;
+
+/// Cosines from 0 to 1 fall into this many bins.
+pub const BINS: usize = 128;
+
+/// The numbers of planes that a test may read, with none as the first.
+const STEPS: usize = MOST_PLANES / STEP + 1;
+
+/// Costs count this many parts of a cache line.
+const PARTS: u32 = 32;
+
+/// A survivor costs as much as this many lines of planes: its row, and the look-up of its page.
+const SURVIVOR_LINES: f64 = 2.0;
+
+/// The bin of a least cosine. Those under 0, and NaN, are in the first, and those over 1 in the last.
+#[inline(always)]
+pub fn bin(cosine: f32) -> u8 {
+    ((cosine * BINS as f32) as u8).min(BINS as u8 - 1)
+}
+
+/// What turns a row's `scale`, which is `|r|² / |r|₁`, into an estimate of `|r|`.
+///
+/// The estimate errs by `0.27 / sqrt(width)` of the length, and by the rounding of a bfloat16. A
+/// [`Table`]'s risk covers that. It is no bound, so a cosine over 1 by it doesn't rule a row out.
+pub fn length_per_scale(width: usize) -> f32 {
+    (FRAC_2_PI * width as f64).sqrt() as f32
+}
+
+/// The most chance, over the rotation, that a row at the least cosine is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Risk(u8);
+
+impl Risk {
+    /// 0.2%, 0.5%, 1%, 1.5% and 2%.
+    pub const ALL: [Risk; 5] = [Risk(0), Risk(1), Risk(2), Risk(3), Risk(4)];
+
+    /// The highest level that is at most `chance`, or else the lowest.
+    pub fn at_most(chance: f32) -> Risk {
+        Risk::ALL.into_iter().rfind(|risk| risk.chance() <= chance).unwrap_or(Risk(0))
+    }
+
+    /// As a share of 1.
+    pub fn chance(self) -> f32 {
+        [0.002, 0.005, 0.01, 0.015, 0.02][usize::from(self.0)]
+    }
+}
+
+/// The tests for one width and one risk. They hold whether a cosine was worked out from a row's
+/// length, or from its estimate by [`length_per_scale`], or from anything longer than either.
+#[derive(Debug)]
+pub struct Table {
+    /// By step and bin.
+    allowed: [[u8; BINS]; STEPS],
+    /// By bin and step: the cost of a full group's unrelated survivors.
+    costs: [[u16; STEPS]; BINS],
+    /// By bin and step.
+    passing: [[f32; STEPS]; BINS],
+    /// By bin: the cheapest step for a line of such groups, and its cost in lines.
+    cheapest: [(u8, f32); BINS],
+}
+
+impl Table {
+    /// The table for `width`, a multiple of 64 up to 4,096. The first call for a width makes those
+    /// of all risks, in about 2 ms.
+    pub fn of(width: usize, risk: Risk) -> &'static Table {
+        static TABLES: [OnceLock<Vec<Table>>; 64] = [const { OnceLock::new() }; 64];
+        assert!(width.is_multiple_of(64) && (64..=4096).contains(&width));
+        &TABLES[width / 64 - 1].get_or_init(|| tables(width))[usize::from(risk.0)]
+    }
+
+    /// The disagreements to allow among `planes` planes, for a least cosine in `bin`.
+    #[inline]
+    pub fn allowed(&self, planes: usize, bin: u8) -> u8 {
+        self.allowed[planes / STEP][usize::from(bin)]
+    }
+
+    /// The share of unrelated rows that pass that test.
+    #[inline]
+    pub fn passing(&self, planes: usize, bin: u8) -> f32 {
+        self.passing[usize::from(bin)][planes / STEP]
+    }
+
+    /// The cheapest number of planes for a full line whose groups are all in `bin`, and what they and
+    /// the survivors cost, in cache lines. Scanning 512 codes in blocks costs `width + 32`.
+    #[inline]
+    pub fn cheapest(&self, bin: u8) -> (usize, f32) {
+        let (step, lines) = self.cheapest[usize::from(bin)];
+        (usize::from(step) * STEP, lines)
+    }
+
+    /// Sets the cheapest `planes` and `allowed` for the `open` rows of `test`, given each group's bin.
+    /// Returns the expected cost in cache lines, as [`Table::cheapest`] does. Few open rows get no
+    /// planes, and so are read by row.
+    pub fn plan(&self, _: Isa, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+        let (mut sums, mut groups, mut rows) = ([0_u16; STEPS], 0, 0);
+        for (&bin, open) in bins.iter().zip(test.open.0).filter(|(_, open)| *open != 0) {
+            (groups, rows) = (groups + 1, rows + open.count_ones());
+            for (sum, cost) in sums.iter_mut().zip(&self.costs[usize::from(bin) % BINS]) {
+                *sum += cost;
+            }
+        }
+        let full = groups * GROUP_ROWS as u32;
+        let cost = |step: usize| u32::from(sums[step]) * rows + (step * STEP) as u32 * PARTS * full;
+        let step = (0..STEPS).min_by_key(|&step| cost(step)).unwrap_or(0);
+        test.planes = (step * STEP) as u8;
+        test.allowed = bins.map(|bin| self.allowed[step][usize::from(bin) % BINS]);
+        cost(step) / (PARTS * full).max(1)
+    }
+}
+
+/// The chance that a standard normal value is over `x`.
+fn tail(x: f64) -> f64 {
+    libm::erfc(x * FRAC_1_SQRT_2) / 2.0
+}
+
+fn density(x: f64) -> f64 {
+    libm::exp(-x * x / 2.0) / (2.0 * PI).sqrt()
+}
+
+/// The inverse of [`tail`], for at most a half. Its logarithm is concave, so Newton's method converges.
+fn quantile(chance: f64) -> f64 {
+    (0..8).fold(1.0, |x, _| x + libm::log(tail(x) / chance) * tail(x) / density(x))
+}
+
+/// The first three cumulants of a row's disagreements.
+#[derive(Clone, Copy, Default)]
+struct Cumulants {
+    mean: f64,
+    variance: f64,
+    /// The third cumulant over the second.
+    skew: f64,
+}
+
+impl Cumulants {
+    /// The least count that is exceeded no more often than a normal value exceeds `z`, by the
+    /// Cornish-Fisher expansion.
+    fn allowed(self, z: f64) -> f64 {
+        (self.mean + z * self.variance.sqrt() + self.skew * (z * z - 1.0) / 6.0 - 0.5).ceil()
+    }
+}
+
+/// The cumulants after each step, given the query's largest `magnitudes` in standard deviations.
+fn cumulants(width: f64, magnitudes: &[f64], cosine: f64) -> Vec<Cumulants> {
+    let slope = cosine / (1.0 - cosine * cosine).sqrt();
+    // The relative variance of a length that is estimated from a scale in bfloat16.
+    let length_variance = (PI - 3.0) / 2.0 / width + 1.0 / (3.0 * 256.0 * 256.0);
+    let [mut mean, mut squares, mut third, mut pull, mut energy, mut weighted] = [0.0; 6];
+    let mut all = vec![Cumulants::default()];
+    for (step, magnitudes) in magnitudes.chunks_exact(STEP).enumerate() {
+        let mut last = 0.0;
+        for &a in magnitudes {
+            last = tail(slope * a);
+            mean += last;
+            squares += last * last;
+            third += last * (1.0 - last) * (1.0 - 2.0 * last);
+            pull += density(slope * a) * a;
+            energy += a * a - 1.0;
+            weighted += last * (a * a - 1.0);
+        }
+        let planes = ((step + 1) * STEP) as f64;
+        let independent = mean - squares;
+        // `z` is at right angles to the query and has a fixed length, so its coordinates offset each other.
+        let tied = pull * pull * (1.0 + slope * slope / 2.0) / width;
+        // The query's largest magnitudes vary too, though its length is fixed.
+        let (sum, along) = (mean - planes * last, weighted - energy * last);
+        let spread = squares - 2.0 * last * mean + planes * last * last;
+        let of_query = spread - (sum * sum + along * along / 2.0) / width;
+        // An error in the length picks the allowance of another cosine.
+        let shift = pull * slope * (1.0 + slope * slope);
+        let variance = independent - tied + of_query.max(0.0) + shift * shift * length_variance;
+        all.push(Cumulants {
+            mean,
+            variance,
+            skew: if mean > 0.0 { third / independent } else { 1.0 },
+        });
+    }
+    all
+}
+
+/// How much to lower the risk at `width`. The rotation's rounds cover a power of two at the front,
+/// the middle and the back, and mix sparse vectors poorly where those overlap little.
+fn caution(width: usize) -> f64 {
+    if 2 * width > 3 << width.ilog2() { 8.0 } else { 1.0 }
+}
+
+/// For each count, the chance of at most as many heads in `tosses`.
+fn at_most_heads(tosses: usize) -> Vec<f64> {
+    let (mut exactly, mut sum) = (libm::exp2(-(tosses as f64)), 0.0);
+    Vec::from_iter((0..=tosses).map(|heads| {
+        sum += exactly;
+        exactly *= (tosses - heads) as f64 / (heads + 1) as f64;
+        sum
+    }))
+}
+
+fn tables(width: usize) -> Vec<Table> {
+    let ranks = 0..width.min(MOST_PLANES);
+    let magnitudes =
+        Vec::from_iter(ranks.map(|rank| quantile((rank as f64 + 0.5) / (2 * width) as f64)));
+    let of_bin = |bin| cumulants(width as f64, &magnitudes, bin as f64 / BINS as f64);
+    let by_bin = Vec::from_iter((0..BINS).map(of_bin));
+    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP)));
+    Vec::from_iter(Risk::ALL.map(|risk| {
+        let z = quantile(f64::from(risk.chance()) / caution(width));
+        // Steps past the width pass every row, so they are never the cheapest.
+        let mut table = Table {
+            allowed: [[u8::MAX; BINS]; STEPS],
+            costs: [[0; STEPS]; BINS],
+            passing: [[1.0; STEPS]; BINS],
+            cheapest: [(0, f32::INFINITY); BINS],
+        };
+        for (bin, steps) in by_bin.iter().enumerate() {
+            for (step, cumulants) in steps.iter().enumerate().skip(1) {
+                // The first bin has negative cosines too, of which nothing can be said.
+                let allowed = if bin == 0 { f64::MAX } else { cumulants.allowed(z) };
+                let allowed = (allowed as usize).min(step * STEP);
+                table.allowed[step][bin] = allowed as u8;
+                table.passing[bin][step] = heads[step][allowed] as f32;
+            }
+            for step in 0..STEPS {
+                let group =
+                    f64::from(table.passing[bin][step]) * GROUP_ROWS as f64 * SURVIVOR_LINES;
+                table.costs[bin][step] = (group * f64::from(PARTS)).round() as u16;
+                let lines = ((step * STEP) as f64 + group * GROUPS as f64) as f32;
+                if lines < table.cheapest[bin].1 {
+                    table.cheapest[bin] = (step as u8, lines);
+                }
+            }
+        }
+        table
+    }))
+}

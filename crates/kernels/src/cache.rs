@@ -33,7 +33,7 @@ pub(crate) fn prefetch_at(bytes: &[u8], offset: usize) {
 }
 
 #[inline(always)]
-fn prefetch_line(line: *const u8) {
+pub(crate) fn prefetch_line(line: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch never faults, and every x86-64 processor has it.
     unsafe {

@@ -1,7 +1,20 @@
 //! Counting each row's disagreements with the query.
 
-use super::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query, STEP};
+use std::mem::MaybeUninit;
+
+use bytemuck::{cast, cast_slice, cast_slice_mut};
+
+use super::bits::Bits;
+use super::{GROUPS, LINE_ROWS, Line, MOST_PLANES, Query, STEP};
 use crate::Isa;
+use crate::cache::prefetch_line;
+use crate::simd::dispatch;
+
+/// Lines that are counted together, eight planes at a time, so that reads run along memory.
+const BATCH: usize = 32;
+
+/// How many rounds of eight lines are fetched ahead.
+const AHEAD: usize = if cfg!(target_arch = "aarch64") { 2 } else { 4 };
 
 /// What to ask of one line's rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,34 +35,222 @@ pub struct Test {
 /// It fetches ahead within a call, so give it 16 lines or more where there are as many, in the order
 /// of memory.
 pub fn count(
-    _: Isa,
+    isa: Isa,
     query: &Query,
     planes: &[Line],
     stride: usize,
     tests: &[Test],
     survivors: &mut Vec<u32>,
 ) {
+    // A query that was never filled has no width, and then no test may read a plane.
+    let lines = planes.len().saturating_sub(query.width().saturating_sub(1).saturating_mul(stride));
+    let planes = &Planes { query, planes, stride };
+    for tests in tests.chunks(BATCH) {
+        for test in tests.iter().filter(|test| test.planes > 0) {
+            let read = usize::from(test.planes);
+            assert!(read.is_multiple_of(STEP) && read <= query.largest.len());
+            assert!((test.line as usize) < lines);
+        }
+        dispatch!(isa, count_batch(planes: &Planes<'_>, tests: &[Test], survivors: &mut Vec<u32>));
+    }
+}
+
+struct Planes<'a> {
+    query: &'a Query,
+    planes: &'a [Line],
+    stride: usize,
+}
+
+/// Eight planes of one test's line.
+#[derive(Clone, Copy)]
+struct Round {
+    line: u32,
+    test: u16,
+    step: u16,
+}
+
+/// One line's counts of disagreements, with a line for each bit. They start so high that they
+/// overflow at the first too many, and that closes the row.
+struct Counters<const BITS: usize> {
+    bits: [Line; BITS],
+    open: Line,
+}
+
+#[inline(always)]
+fn count_batch<S: Bits>(s: S, planes: &Planes<'_>, tests: &[Test], survivors: &mut Vec<u32>) {
+    let mut most = [0; GROUPS];
     for test in tests {
-        assert!(usize::from(test.planes).is_multiple_of(STEP));
-        for group in 0..GROUPS {
-            // Bit-sliced counters, which overflow at the first disagreement too many.
-            let start = !test.allowed[group];
-            let mut sums: [u32; 8] =
-                std::array::from_fn(|bit| u32::from(start >> bit & 1).wrapping_neg());
-            let mut open = test.open.0[group];
-            for &(plane, positive) in &query.largest[..test.planes.into()] {
-                let signs = planes[usize::from(plane) * stride + test.line as usize].0[group];
-                let mut carry = if positive { !signs } else { signs };
-                for sum in &mut sums {
-                    (*sum, carry) = (*sum ^ carry, *sum & carry);
-                }
-                open &= !carry;
+        for (most, allowed) in most.iter_mut().zip(test.allowed) {
+            *most = allowed.min(test.planes).max(*most);
+        }
+    }
+    match most.into_iter().max() {
+        Some(..16) => count_in::<S, 4>(s, planes, tests, survivors),
+        Some(16..64) => count_in::<S, 6>(s, planes, tests, survivors),
+        _ => count_in::<S, 8>(s, planes, tests, survivors),
+    }
+}
+
+#[inline(always)]
+fn count_in<S: Bits, const BITS: usize>(
+    s: S,
+    planes: &Planes<'_>,
+    tests: &[Test],
+    survivors: &mut Vec<u32>,
+) {
+    let mut rounds = [MaybeUninit::uninit(); BATCH * MOST_PLANES / STEP + AHEAD];
+    let rounds = list_rounds(tests, &mut rounds);
+    let steps = rounds.last().map_or(0, |round| usize::from(round.step) + 1);
+    let mut starts = [[planes.planes.as_ptr(); STEP]; MOST_PLANES / STEP];
+    let chosen = &planes.query.largest[..steps * STEP];
+    for (start, &(plane, _)) in starts.as_flattened_mut().iter_mut().zip(chosen) {
+        *start = start.wrapping_add(usize::from(plane) * planes.stride);
+    }
+    for round in rounds.iter().take(AHEAD) {
+        fetch(&starts, round);
+    }
+
+    let mut counters = [const { MaybeUninit::<Counters<BITS>>::uninit() }; BATCH];
+    for (counters, test) in counters.iter_mut().zip(tests).filter(|(_, test)| test.planes > 0) {
+        counters.write(Counters::new(s, test));
+    }
+
+    let mut windows = rounds.windows(AHEAD + 1).peekable();
+    for (step, (of_step, chosen)) in starts.iter().zip(chosen.as_chunks::<STEP>().0).enumerate() {
+        let mut flips = [s.each_group(0); STEP];
+        for (flip, &(_, positive)) in flips.iter_mut().zip(chosen) {
+            *flip = s.each_group(u32::from(positive).wrapping_neg());
+        }
+        while let Some(window) = windows.next_if(|window| usize::from(window[0].step) == step) {
+            fetch(&starts, &window[AHEAD]);
+            let Round { line, test, .. } = window[0];
+            let mut lines = [&planes.planes[0]; STEP];
+            for (signs, start) in lines.iter_mut().zip(of_step) {
+                // SAFETY: `count` has checked that every plane has this line.
+                *signs = unsafe { &*start.add(line as usize) };
             }
-            let first = test.line * LINE_ROWS as u32 + (group * GROUP_ROWS) as u32;
-            while open != 0 {
-                survivors.push(first + open.trailing_zeros());
-                open &= open - 1;
+            // SAFETY: only a test with planes has rounds, and its counters were written above.
+            unsafe { counters[usize::from(test) % BATCH].assume_init_mut() }.add(s, lines, &flips);
+        }
+    }
+
+    for (counters, test) in counters.iter().zip(tests) {
+        // SAFETY: as above.
+        let open =
+            if test.planes > 0 { unsafe { &counters.assume_init_ref().open } } else { &test.open };
+        append(open, test.line * LINE_ROWS as u32, survivors);
+    }
+}
+
+/// The rounds of `tests` by step, and then [`AHEAD`] copies of the last, if there is one.
+#[inline(always)]
+fn list_rounds<'a>(tests: &[Test], room: &'a mut [MaybeUninit<Round>]) -> &'a [Round] {
+    let mut len = 0;
+    let mut steps = [0; BATCH];
+    for (at, test) in tests.iter().enumerate() {
+        steps[at] = u16::from(test.planes) / STEP as u16;
+        room[len].write(Round { line: test.line, test: at as u16, step: 0 });
+        len += usize::from(test.planes > 0);
+    }
+    // Each round that is not its test's last adds the next.
+    let mut at = 0;
+    while at < len {
+        // SAFETY: the first `len` are written.
+        let round = unsafe { room[at].assume_init() };
+        room[len].write(Round { step: round.step + 1, ..round });
+        len += usize::from(round.step + 1 < steps[usize::from(round.test) % BATCH]);
+        at += 1;
+    }
+    if len > 0 {
+        let last = room[len - 1];
+        room[len..][..AHEAD].fill(last);
+        len += AHEAD;
+    }
+    // SAFETY: as above.
+    unsafe { room[..len].assume_init_ref() }
+}
+
+#[inline(always)]
+fn fetch(starts: &[[*const Line; STEP]], round: &Round) {
+    for start in starts[usize::from(round.step)] {
+        prefetch_line(start.wrapping_add(round.line as usize).cast());
+    }
+}
+
+impl<const BITS: usize> Counters<BITS> {
+    #[inline(always)]
+    fn new<S: Bits>(s: S, test: &Test) -> Self {
+        let (mut allowed, mut bits) = ([Line::default()], [Line::default(); BITS]);
+        for (wide, allowed) in allowed[0].0.iter_mut().zip(test.allowed) {
+            *wide = allowed.min(test.planes).into();
+        }
+        for (bit, line) in bits.iter_mut().enumerate() {
+            for (word, &allowed) in words_mut::<S>(line).iter_mut().zip(cast_slice(&allowed)) {
+                *word = s.lacks(allowed, s.each_group(1 << bit));
             }
         }
+        Counters { bits, open: test.open }
+    }
+
+    /// Adds the bits of `lines` that differ from `flips`.
+    #[inline(always)]
+    fn add<S: Bits>(&mut self, s: S, lines: [&Line; STEP], flips: &[S::Word; STEP]) {
+        for at in 0..size_of::<Line>() / size_of::<S::Word>() {
+            let (mut differ, mut sums) = (*flips, [flips[0]; BITS]);
+            for (differ, line) in differ.iter_mut().zip(lines) {
+                *differ = s.xor(*differ, cast_slice(std::slice::from_ref(line))[at]);
+            }
+            for (sum, line) in sums.iter_mut().zip(&mut self.bits) {
+                *sum = words_mut::<S>(line)[at];
+            }
+            let mut twos = [flips[0]; 4];
+            for (two, &[a, b]) in twos.iter_mut().zip(differ.as_chunks().0) {
+                *two = add_two(s, &mut sums[0], a, b);
+            }
+            let first = add_two(s, &mut sums[1], twos[0], twos[1]);
+            let second = add_two(s, &mut sums[1], twos[2], twos[3]);
+            let mut carry = add_two(s, &mut sums[2], first, second);
+            for sum in &mut sums[3..] {
+                (*sum, carry) = (s.xor(*sum, carry), s.and(*sum, carry));
+            }
+            for (sum, line) in sums.into_iter().zip(&mut self.bits) {
+                words_mut::<S>(line)[at] = sum;
+            }
+            let open = &mut words_mut::<S>(&mut self.open)[at];
+            *open = s.without(*open, carry);
+        }
+    }
+}
+
+#[inline(always)]
+fn words_mut<S: Bits>(line: &mut Line) -> &mut [S::Word] {
+    cast_slice_mut(std::slice::from_mut(line))
+}
+
+/// A full adder, which returns the carry.
+#[inline(always)]
+fn add_two<S: Bits>(s: S, sum: &mut S::Word, a: S::Word, b: S::Word) -> S::Word {
+    let (differ, before) = (s.xor(a, b), *sum);
+    *sum = s.xor(before, differ);
+    s.select(differ, before, a)
+}
+
+/// Appends the rows of `open`, which count from `first`.
+#[inline(always)]
+fn append(open: &Line, first: u32, survivors: &mut Vec<u32>) {
+    let pairs: [[u32; 2]; 8] = cast(*open);
+    let mut occupied = 0_u32;
+    for (at, [low, high]) in pairs.into_iter().enumerate() {
+        occupied |= u32::from(low | high != 0) << at;
+    }
+    while occupied != 0 {
+        let at = occupied.trailing_zeros();
+        let [low, high] = pairs[at as usize % 8].map(u64::from);
+        let mut word = high << 32 | low;
+        while word != 0 {
+            survivors.push(first + 64 * at + word.trailing_zeros());
+            word &= word - 1;
+        }
+        occupied &= occupied - 1;
     }
 }

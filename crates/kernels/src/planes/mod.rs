@@ -12,11 +12,16 @@
 //! would have in each group of 32 rows, and has [`Table::plan`] fill in a [`Test`]. Then [`count`]
 //! runs a batch of tests, and [`products`] starts the survivors' estimates.
 
+mod bits;
 mod count;
 mod layout;
+#[cfg(target_arch = "aarch64")]
+mod neon;
 mod products;
 mod query;
 mod table;
+#[cfg(target_arch = "x86_64")]
+mod x86;
 
 use bytemuck::{Pod, Zeroable};
 

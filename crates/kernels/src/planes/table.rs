@@ -10,6 +10,7 @@ use std::sync::OnceLock;
 
 use super::{GROUP_ROWS, GROUPS, MOST_PLANES, STEP, Test};
 use crate::Isa;
+use crate::simd::dispatch;
 
 /// Cosines from 0 to 1 fall into this many bins.
 pub const BINS: usize = 128;
@@ -56,14 +57,19 @@ impl Risk {
     }
 }
 
+/// By step: the cost of a full group's unrelated survivors.
+#[derive(Clone, Copy, Debug)]
+#[repr(align(64))]
+struct Costs([u16; STEPS]);
+
 /// The tests for one width and one risk. They hold whether a cosine was worked out from a row's
 /// length, or from its estimate by [`length_per_scale`], or from anything longer than either.
 #[derive(Debug)]
 pub struct Table {
     /// By step and bin.
     allowed: [[u8; BINS]; STEPS],
-    /// By bin and step: the cost of a full group's unrelated survivors.
-    costs: [[u16; STEPS]; BINS],
+    /// By bin, and then none for a closed group.
+    costs: [Costs; BINS + 1],
     /// By bin and step.
     passing: [[f32; STEPS]; BINS],
     /// By bin: the cheapest step for a line of such groups, and its cost in lines.
@@ -102,21 +108,38 @@ impl Table {
     /// Sets the cheapest `planes` and `allowed` for the `open` rows of `test`, given each group's bin.
     /// Returns the expected cost in cache lines, as [`Table::cheapest`] does. Few open rows get no
     /// planes, and so are read by row.
-    pub fn plan(&self, _: Isa, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
-        let (mut sums, mut groups, mut rows) = ([0_u16; STEPS], 0, 0);
-        for (&bin, open) in bins.iter().zip(test.open.0).filter(|(_, open)| *open != 0) {
-            (groups, rows) = (groups + 1, rows + open.count_ones());
-            for (sum, cost) in sums.iter_mut().zip(&self.costs[usize::from(bin) % BINS]) {
-                *sum += cost;
-            }
-        }
-        let full = groups * GROUP_ROWS as u32;
-        let cost = |step: usize| u32::from(sums[step]) * rows + (step * STEP) as u32 * PARTS * full;
-        let step = (0..STEPS).min_by_key(|&step| cost(step)).unwrap_or(0);
-        test.planes = (step * STEP) as u8;
-        test.allowed = bins.map(|bin| self.allowed[step][usize::from(bin) % BINS]);
-        cost(step) / (PARTS * full).max(1)
+    pub fn plan(&self, isa: Isa, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+        let table = self;
+        dispatch!(isa, plan(table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32)
     }
+}
+
+#[inline(always)]
+fn plan<S>(_: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+    let (mut places, mut groups, mut rows) = ([0; GROUPS], 0, 0);
+    for ((place, bin), open) in places.iter_mut().zip(bins).zip(test.open.0) {
+        *place = if open == 0 { BINS as u8 } else { bin % BINS as u8 };
+        (groups, rows) = (groups + u32::from(open != 0), rows + open.count_ones());
+    }
+    let mut sums = [0_u16; STEPS];
+    for place in places {
+        for (sum, cost) in sums.iter_mut().zip(&table.costs[usize::from(place)].0) {
+            *sum += cost;
+        }
+    }
+    // The sums are for full groups, so the planes' cost is scaled up to match.
+    let full = groups * GROUP_ROWS as u32;
+    let per_step = STEP as u32 * PARTS * full;
+    let mut least = u32::MAX;
+    for (step, sum) in (0..).zip(sums) {
+        least = least.min((u32::from(sum) * rows + step * per_step) * STEPS as u32 + step);
+    }
+    let step = least as usize % STEPS;
+    test.planes = (step * STEP) as u8;
+    for (allowed, &bin) in test.allowed.iter_mut().zip(bins) {
+        *allowed = table.allowed[step][usize::from(bin) % BINS];
+    }
+    least / STEPS as u32 / (PARTS * full).max(1)
 }
 
 /// The chance that a standard normal value is over `x`.
@@ -152,9 +175,11 @@ impl Cumulants {
 
 /// The cumulants after each step, given the query's largest `magnitudes` in standard deviations.
 fn cumulants(width: f64, magnitudes: &[f64], cosine: f64) -> Vec<Cumulants> {
-    let slope = cosine / (1.0 - cosine * cosine).sqrt();
     // The relative variance of a length that is estimated from a scale in bfloat16.
     let length_variance = (PI - 3.0) / 2.0 / width + 1.0 / (3.0 * 256.0 * 256.0);
+    // Near 1 that error outweighs all else, and its effect is no longer linear.
+    let cosine = cosine.min(1.0 - 4.0 * length_variance.sqrt());
+    let slope = cosine / (1.0 - cosine * cosine).sqrt();
     let [mut mean, mut squares, mut third, mut pull, mut energy, mut weighted] = [0.0; 6];
     let mut all = vec![Cumulants::default()];
     for (step, magnitudes) in magnitudes.chunks_exact(STEP).enumerate() {
@@ -216,7 +241,7 @@ fn tables(width: usize) -> Vec<Table> {
         // Steps past the width pass every row, so they are never the cheapest.
         let mut table = Table {
             allowed: [[u8::MAX; BINS]; STEPS],
-            costs: [[0; STEPS]; BINS],
+            costs: [Costs([0; STEPS]); BINS + 1],
             passing: [[1.0; STEPS]; BINS],
             cheapest: [(0, f32::INFINITY); BINS],
         };
@@ -231,7 +256,7 @@ fn tables(width: usize) -> Vec<Table> {
             for step in 0..STEPS {
                 let group =
                     f64::from(table.passing[bin][step]) * GROUP_ROWS as f64 * SURVIVOR_LINES;
-                table.costs[bin][step] = (group * f64::from(PARTS)).round() as u16;
+                table.costs[bin].0[step] = (group * f64::from(PARTS)).round() as u16;
                 let lines = ((step * STEP) as f64 + group * GROUPS as f64) as f32;
                 if lines < table.cheapest[bin].1 {
                     table.cheapest[bin] = (step as u8, lines);

@@ -182,4 +182,4 @@ macro_rules! intrinsics {
         }
     )*};
 }
-use intrinsics;
+pub(crate) use intrinsics;

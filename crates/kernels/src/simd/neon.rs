@@ -55,7 +55,7 @@ macro_rules! each {
 /// `vdotq_s32`, which is not stable yet.
 #[inline]
 #[target_feature(enable = "dotprod")]
-fn sdot(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
+pub(crate) fn sdot(mut sums: int32x4_t, a: int8x16_t, b: int8x16_t) -> int32x4_t {
     // SAFETY: the feature is enabled, and the instruction touches only these registers.
     unsafe {
         asm!(

@@ -159,7 +159,7 @@ impl Index {
         self.owners_room.map_or(u64::MAX, |room| self.store.spare_bytes(room))
     }
 
-    /// A rebuild writes all its leaves before it frees the old ones, which may lack second copies.
+    /// A rebuild writes all its leaves before it frees the old ones.
     fn has_room_for_rebuild(&self) -> bool {
         self.spare_bytes() > self.store.leaf_bytes().max(self.too_few_for_rebuild) / 4 * 5
     }

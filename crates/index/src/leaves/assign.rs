@@ -1,4 +1,4 @@
-//! Choosing the leaf that holds a point's primary copy, which is the nearest.
+//! Choosing the leaf that holds a point, which is the nearest.
 
 use std::sync::Arc;
 
@@ -31,7 +31,7 @@ const TIED: f32 = 1.06;
 /// Where a point belongs.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Assignment {
-    pub primary: LeafPosition,
+    pub leaf: LeafPosition,
     /// The squared distance to that leaf's centroid.
     pub distance: f32,
     /// Whether many other leaves are about as near, so that its neighbours may be in any of them.
@@ -42,14 +42,13 @@ impl Assignment {
     /// Chooses from the leaves around a point, nearest first.
     pub(super) fn among(branches: &[Arc<Branch>], nearest: &[Probe]) -> Assignment {
         // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
-        let Some((&Probe { position: primary, distance, .. }, others)) = nearest.split_first()
-        else {
+        let Some((&Probe { position: leaf, distance, .. }, others)) = nearest.split_first() else {
             return Assignment::default();
         };
         let mut rivals =
             others.iter().filter(|it| !it.position.of(branches).centroid.shape.is_loose());
         let is_tied = rivals.nth(RIVALS - 1).is_some_and(|last| last.distance < TIED * distance);
-        Assignment { primary, distance, is_tied }
+        Assignment { leaf, distance, is_tied }
     }
 }
 

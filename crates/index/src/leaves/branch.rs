@@ -24,10 +24,9 @@ use super::centroid::{Centroid, Encoder, Shape, aligned};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
-use crate::records::Records;
+use crate::records::{Records, Row};
 
-/// The records that are nearest to one centroid, or else a [residual list](super::residual). A leaf
-/// that release 0.2.0 made also has second copies of records nearby.
+/// The records that are nearest to one centroid.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
@@ -74,7 +73,7 @@ impl Leaf {
         self.radius = Radius::default();
     }
 
-    /// A distance from its centroid that no primary copy exceeds, once it has been learnt.
+    /// A distance from its centroid that no row exceeds, once it has been learnt.
     #[inline]
     pub fn radius(&self) -> Option<f32> {
         Some(f32::from_bits(self.radius.0.load(Relaxed))).filter(|radius| !radius.is_nan())
@@ -108,7 +107,12 @@ impl Leaf {
         self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
     }
 
-    /// How many entries it has, live or dead.
+    /// Its rows, live or dead.
+    pub fn members(&self, width: usize) -> impl Iterator<Item = Row> {
+        self.lists(width).into_iter().flat_map(PostingList::members)
+    }
+
+    /// How many rows it has, live or dead.
     pub fn len(&self, width: usize) -> usize {
         self.lists(width).iter().map(|list| list.rows.len()).sum()
     }
@@ -121,7 +125,7 @@ struct Head {
     shape: Shape,
 }
 
-/// Some leaves that lie near each other. Either all are residual lists, or none is.
+/// Some leaves that lie near each other.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
     pub centroid: Centroid,
@@ -132,7 +136,6 @@ pub(crate) struct Branch {
     by_product: Bytes,
     /// The positions of the leaves that are [loose](Shape::is_loose).
     pub loose: Vec<u32>,
-    pub is_residual: bool,
     /// By rising number.
     pub leaves: Vec<Leaf>,
 }
@@ -189,17 +192,7 @@ impl Branch {
         let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
         let loose = loose.map(|(position, _)| position).collect();
         let (blob, check) = (blob.clone(), Check::of(blob));
-        Some(Branch {
-            centroid,
-            number,
-            blob,
-            check,
-            by_distance,
-            by_product,
-            loose,
-            is_residual: leaves.iter().any(|leaf| leaf.centroid.shape.is_residual()),
-            leaves,
-        })
+        Some(Branch { centroid, number, blob, check, by_distance, by_product, loose, leaves })
     }
 
     /// A branch for routing to `leaves`, which is kept in memory alone.
@@ -219,12 +212,6 @@ impl Branch {
         };
         let complete = branch.leaves.len() == leaves.len();
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
-    }
-
-    /// The positions of those `branches` that have residual lists, or of the others.
-    pub fn positions(branches: &[Arc<Branch>], is_residual: bool) -> impl Iterator<Item = u32> {
-        (0..branches.len() as u32)
-            .filter(move |&at| branches[at as usize].is_residual == is_residual)
     }
 
     /// Whether its own blob is still as it was read.

@@ -6,7 +6,6 @@ use rayon::prelude::*;
 
 use super::new_leaf::{Batch, LEAF_ROWS, NewLeaf};
 use super::points::{Points, divide, piece_len};
-use super::posting_list::{Entry, Order};
 use super::route::Router;
 use super::tree::{BRANCH_LEAVES, Tree};
 use crate::Result;
@@ -62,12 +61,9 @@ impl Tree {
     ) -> Result<()> {
         let run_len = if load == Load::First { CLUSTERED_ROWS } else { LEAF_ROWS };
         let leaves_of = |rows: &[Row]| {
-            let entries = Entry::primaries(rows);
-            let batch = Batch::decode(&entries, records);
+            let batch = Batch::decode(rows, records);
             let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
-            Vec::from_iter(
-                clusters.iter().map(|cluster| batch.leaf(&self.space, cluster, Order::AsGiven)),
-            )
+            Vec::from_iter(clusters.iter().map(|cluster| batch.leaf(&self.space, cluster)))
         };
         let made: Vec<NewLeaf> = rows.par_chunks(run_len).flat_map_iter(leaves_of).collect();
         let leaves = made.into_iter().map(|leaf| leaf.store(self, store));
@@ -93,11 +89,10 @@ impl Tree {
                 .iter()
                 .try_for_each(|rows| self.load_sorted(rows, existing, left, records, store));
         }
-        let entries = Entry::primaries(rows);
-        let batch = Batch::decode(&entries, records);
+        let batch = Batch::decode(rows, records);
         let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
         let worthwhile = |cluster: &Vec<usize>| {
-            let leaf = batch.leaf(&self.space, cluster, Order::Arranged);
+            let leaf = batch.leaf(&self.space, cluster);
             existing.is_improved_by(&leaf, cluster, &batch.points).then_some(leaf)
         };
         let new_leaves: Vec<_> = clusters.par_iter().map(worthwhile).collect();

@@ -3,8 +3,6 @@
 //! A code is `y`, the signs of `r = point - centroid`. It stands for `s * y`, where
 //! `s = |r|² / <r, y>` makes products with it unbiased (RaBitQ).
 
-use std::f32::consts::FRAC_2_PI;
-
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cellsync_codec::{DIMS, Metric, kmeans};
@@ -45,19 +43,17 @@ pub(crate) struct Shape {
     /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
     /// since one long member outweighs any number of short ones.
     pub variance: f32,
-    /// In a loose leaf, the squared distance of the farthest member that it was made for. A residual
-    /// list has [`Shape::RESIDUAL`], and any other leaf [`Shape::NO_RADIUS`].
+    /// In a loose leaf, the squared distance of the farthest member that it was made for. Any
+    /// other leaf has [`Shape::NO_RADIUS`].
     pub radius: f32,
 }
 
 impl Shape {
     pub const NO_RADIUS: f32 = -1.0;
-    pub const RESIDUAL: f32 = -2.0;
 
-    /// Whether it is that of a [residual list](super::residual).
-    #[inline]
-    pub fn is_residual(&self) -> bool {
-        self.radius == Shape::RESIDUAL
+    /// Whether it is that of a list of spare copies, which the leaves' format 9 had.
+    pub fn is_spare(&self) -> bool {
+        self.radius == -2.0
     }
 
     /// Whether its members are strays or came in bulk, so that they may be nearer to other leaves.
@@ -79,7 +75,7 @@ impl Shape {
 }
 
 /// [`Shape::variance`].
-pub(super) fn variance<'a>(
+fn variance<'a>(
     metric: Metric,
     mean: &[f32],
     members: impl Iterator<Item = &'a [f32]> + Clone,
@@ -118,15 +114,6 @@ impl Centroid {
         let step = dense::quantize(isa, &mean, origin(mean.len()), &mut bytes);
         let square = dense::dot_i8(isa, &bytes, &bytes) as f32 * step * step;
         Centroid { shape: Shape { step, square, variance, radius }, coordinates: aligned(&bytes) }
-    }
-
-    /// The unit vector along `vector`, with no members. It is never tight.
-    pub fn direction(vector: &[f32]) -> Centroid {
-        let (isa, mut bytes) = (Isa::best(), vec![0; vector.len()]);
-        dense::quantize(isa, vector, origin(vector.len()), &mut bytes);
-        let step = (dense::dot_i8(isa, &bytes, &bytes).max(1) as f32).sqrt().recip();
-        let shape = Shape { step, square: 1.0, variance: 0.0, radius: Shape::NO_RADIUS };
-        Centroid { shape, coordinates: aligned(&bytes) }
     }
 
     /// One that has no members yet, from another's [`Shape::step`] and coordinates, if they make sense.
@@ -178,6 +165,7 @@ pub(super) struct Encoder {
     metric: Metric,
     tight: bool,
     centroid: Vec<f32>,
+    residual: Vec<f32>,
     signs: Vec<f32>,
 }
 
@@ -185,39 +173,19 @@ impl Encoder {
     pub fn new(centroid: &Centroid, width: usize, metric: Metric) -> Encoder {
         let zeros = || vec![0.0; width];
         let tight = centroid.floats().is_some();
-        let mut encoder = Encoder { metric, tight, centroid: zeros(), signs: zeros() };
+        let mut encoder =
+            Encoder { metric, tight, centroid: zeros(), residual: zeros(), signs: zeros() };
         centroid.decode(&mut encoder.centroid);
         encoder
     }
 
-    pub fn metric(&self) -> Metric {
-        self.metric
-    }
-
-    /// `point - centroid`.
-    pub fn residual(&self, point: &[f32]) -> impl Iterator<Item = f32> {
-        point.iter().zip(&self.centroid).map(|(point, centroid)| point - centroid)
-    }
-
-    /// Appends a residual that has the signs of a block's `lane`, and about its member's length.
-    pub fn guess_residual(&self, block: &[u8], lane: usize, residuals: &mut Vec<f32>) {
-        let scale =
-            Factors::read(block, lane).scale / if self.metric == Metric::Dot { 1.0 } else { 2.0 };
-        let size = scale * FRAC_2_PI.sqrt();
-        residuals.extend(
-            signs::read_signs(block, lane).map(|positive| if positive { size } else { -size }),
-        );
-    }
-
-    /// Writes the code of `point` to a block's `lane`.
+    /// Writes the code of `point` to a block's `lane`. [`super::CodeTerms`] is the other half of this arithmetic.
     pub fn encode(&mut self, point: &[f32], block: &mut [u8], lane: usize) {
-        self.encode_residual(&Vec::from_iter(self.residual(point)), block, lane);
-    }
-
-    /// The same, from its residual. [`super::CodeTerms`] is the other half of this arithmetic.
-    pub fn encode_residual(&mut self, residual: &[f32], block: &mut [u8], lane: usize) {
         let dot = |a: &[f32], b: &[f32]| dense::dot(Isa::best(), a, b);
-        let Encoder { centroid, signs, .. } = self;
+        let Encoder { centroid, residual, signs, .. } = self;
+        for ((residual, point), centroid) in residual.iter_mut().zip(point).zip(&*centroid) {
+            *residual = point - centroid;
+        }
         signs::write_signs(Isa::best(), block, lane, residual, signs);
         let square = dot(residual, residual);
         let scale = square / dot(residual, signs).max(f32::MIN_POSITIVE);

@@ -12,7 +12,7 @@ use super::bulk_load::Load;
 use super::centroid::Encoder;
 use super::new_leaf::{Batch, parts_for};
 use super::points::piece_len;
-use super::posting_list::{self, Entry, Order, PostingList};
+use super::posting_list::{self, PostingList};
 use super::route::LeafPosition;
 use super::tree::Tree;
 use crate::Result;
@@ -32,11 +32,11 @@ const SPLIT_AT_ONCE: usize = 64;
 /// The fewest deltas that are worth another thread.
 const THREAD_LEAVES: usize = 4;
 
-/// A leaf, and the entries that it is to get.
-type Arrivals = (LeafPosition, Vec<Entry>);
+/// A leaf, and the rows that it is to get.
+type Arrivals = (LeafPosition, Vec<Row>);
 
 impl Tree {
-    /// Adds live rows, and says how many went into new leaves, with no second copy.
+    /// Adds live rows, and says how many went into new leaves.
     pub fn insert(
         &mut self,
         rows: &[Row],
@@ -73,7 +73,7 @@ impl Tree {
         Ok(())
     }
 
-    /// Adds each of `rows` to its leaf and to a residual list, or else to a loose leaf. Leaves that
+    /// Adds each of `rows` to its leaf, or else to a loose leaf. Leaves that
     /// they outgrow are made anew.
     pub fn insert_at(
         &mut self,
@@ -82,21 +82,13 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let mut arrivals: BTreeMap<LeafPosition, Vec<Entry>> = BTreeMap::new();
-        let (mut fitting, mut strays) = (Vec::new(), Vec::new());
+        let mut arrivals: BTreeMap<LeafPosition, Vec<Row>> = BTreeMap::new();
+        let mut strays = Vec::new();
         for (&row, assigned) in rows.iter().zip(assignments) {
-            let centroid = &self.leaf(assigned.primary).centroid;
-            if !centroid.shape.is_loose() {
-                if !self.fits(assigned) {
-                    strays.push(row);
-                    continue;
-                }
-                fitting.push((row, centroid));
+            match self.leaf(assigned.leaf).centroid.shape.is_loose() || self.fits(assigned) {
+                true => arrivals.entry(assigned.leaf).or_default().push(row),
+                false => strays.push(row),
             }
-            arrivals.entry(assigned.primary).or_default().push(Entry { row, is_primary: true });
-        }
-        for (row, list) in self.residual_lists_for(&fitting, records) {
-            arrivals.entry(list).or_default().push(Entry { row, is_primary: false });
         }
         self.place_strays(&strays, &mut arrivals, records, store)?;
         let arrivals = Vec::from_iter(arrivals);
@@ -106,8 +98,8 @@ impl Tree {
         self.split(&Vec::from_iter(outgrown), records, store)
     }
 
-    /// Puts fresh entries in their leaves' deltas, or with those in the bases. A leaf that gets none
-    /// becomes one base. Whatever is written again loses its dead entries.
+    /// Puts fresh rows in their leaves' deltas, or with those in the bases. A leaf that gets none
+    /// becomes one base. Whatever is written again loses its dead rows.
     pub fn merge(
         &mut self,
         arrivals: &[Arrivals],
@@ -150,7 +142,7 @@ impl Tree {
         &self,
         position: LeafPosition,
         old: &[Bytes; 2],
-        fresh: &[Entry],
+        fresh: &[Row],
         records: &Records,
     ) -> Vec<u8> {
         let mut encoder =
@@ -164,27 +156,26 @@ impl Tree {
             live,
             &mut encoder,
             fresh.iter().copied().zip(points.iter()),
-            Order::Arranged,
         )
     }
 
-    /// The live entries of a leaf.
-    pub fn entries(
+    /// The live rows of a leaf.
+    pub fn live_rows(
         &mut self,
         position: LeafPosition,
         records: &Records,
         store: &mut BlobStore,
-    ) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
+    ) -> Result<Vec<Row>> {
+        let mut rows = Vec::new();
         for which in [Leaf::BASE, Leaf::DELTA] {
             let blob = self.checked(position, which, store)?;
-            let all = PostingList::new(&blob, self.width()).entries();
-            entries.extend(all.filter(|entry| records.is_live(entry.row)));
+            let all = PostingList::new(&blob, self.width()).members();
+            rows.extend(all.filter(|&row| records.is_live(row)));
         }
-        Ok(entries)
+        Ok(rows)
     }
 
-    /// Replaces leaves, whose `positions` rise, by as many as their entries need.
+    /// Replaces leaves, whose `positions` rise, by as many as their rows need.
     fn split(
         &mut self,
         positions: &[LeafPosition],
@@ -194,14 +185,14 @@ impl Tree {
         let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
         let mut evicted = Vec::new();
         for some in positions.chunks(SPLIT_AT_ONCE) {
-            let entries = some
+            let rows = some
                 .iter()
-                .map(|&position| Ok((position, self.entries(position, records, store)?)));
-            let entries = entries.collect::<Result<Vec<_>>>()?;
-            let pieces = entries.par_iter().flat_map_iter(|(position, entries)| {
-                entries.chunks(piece_len(self.width())).map(|entries| {
+                .map(|&position| Ok((position, self.live_rows(position, records, store)?)));
+            let rows = rows.collect::<Result<Vec<_>>>()?;
+            let pieces = rows.par_iter().flat_map_iter(|(position, rows)| {
+                rows.chunks(piece_len(self.width())).map(|rows| {
                     let (batch, old) =
-                        (Batch::decode(entries, records), &self.leaf(*position).centroid);
+                        (Batch::decode(rows, records), &self.leaf(*position).centroid);
                     (position.branch, batch.successors(&self.space, old, &self.branches))
                 })
             });

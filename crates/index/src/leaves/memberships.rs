@@ -5,7 +5,6 @@
 //! layout, and whoever follows it works every other number out from their own records.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
 
@@ -15,10 +14,10 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::branch::{Branch, Leaf};
-use super::centroid::{Centroid, Shape};
+use super::centroid::Centroid;
 use super::new_leaf::{Batch, NewLeaf};
 use super::points::{Points, piece_len};
-use super::posting_list::{Entry, Order, PostingList};
+use super::posting_list::PostingList;
 use super::route::Router;
 use super::tree::{Totals, Tree};
 use crate::Result;
@@ -40,20 +39,13 @@ const MOST_OFFSET: f32 = 0.2;
 /// Stands for a member that has died.
 const NOBODY: u32 = u32::MAX;
 
-/// A posting list's primary and then its second copies, in the order of their blocks. Each is a
-/// position among the fingerprints, in 4 bytes.
+/// A posting list's rows. Each is a position among the fingerprints, in 4 bytes.
 #[derive(Serialize, Deserialize)]
 struct List<'a> {
     #[serde(borrow)]
-    primaries: Cow<'a, [u8]>,
-    #[serde(borrow)]
-    seconds: Cow<'a, [u8]>,
-}
-
-impl List<'_> {
-    fn len(&self) -> usize {
-        (self.primaries.len() + self.seconds.len()) / size_of::<u32>()
-    }
+    rows: Cow<'a, [u8]>,
+    /// Spare copies, which releases up to 0.4.0 listed.
+    unread: &'a [u8],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,7 +65,6 @@ pub(crate) struct Memberships<'a> {
     /// Each record's [`Records::fingerprints`] in 8 bytes, rising.
     #[serde(borrow)]
     fingerprints: Cow<'a, [u8]>,
-    /// A branch with no primary copy is one of residual lists.
     #[serde(borrow)]
     branches: Vec<Vec<DescribedLeaf<'a>>>,
 }
@@ -86,12 +77,8 @@ impl Memberships<'_> {
         let mut positions = vec![NOBODY; records.end() as usize];
         (0..).zip(&sorted).for_each(|(position, &(_, row))| positions[row as usize] = position);
         let describe = |list: PostingList<'_>| {
-            let [primaries, seconds] = [true, false].map(|is_primary| {
-                let copies = list.entries().filter(|entry| entry.is_primary == is_primary);
-                let copies = copies.filter_map(|entry| positions.get(entry.row as usize));
-                copies.flat_map(|position| position.to_le_bytes()).collect()
-            });
-            List { primaries, seconds }
+            let positions = list.members().filter_map(|row| positions.get(row as usize));
+            List { rows: positions.flat_map(|it| it.to_le_bytes()).collect(), unread: &[] }
         };
         let leaves = |branch: &Arc<Branch>| {
             let assigned = branch.leaves.iter().filter(|leaf| !leaf.centroid.shape.is_loose());
@@ -129,28 +116,22 @@ impl Memberships<'_> {
         }
         let totals = Totals { next: tree.totals.next, ..Totals::default() };
         let mut new = Tree { branches: Arc::default(), totals, has_gaps: false, ..tree.clone() };
-        let (mut deltas, mut farthest) = (BTreeMap::new(), Vec::new());
+        let mut farthest = Vec::new();
         for members in &self.branches {
-            let mut lists = members.iter().flat_map(|leaf| &leaf.lists);
-            let is_residual = lists.all(|list| list.primaries.is_empty());
-            let members = members.iter().filter_map(|it| rows.take(it, is_residual, new.width()));
+            let members = members.iter().filter_map(|it| rows.take(it, new.width()));
             let members = Vec::from_iter(members);
             let made: Vec<_> =
                 members.par_iter().map(|one| one.leaf(&new.space, records)).collect();
             let mut leaves = Vec::new();
-            for ((leaf, row), Members { delta, .. }) in made.into_iter().zip(members) {
+            for (leaf, row) in made {
                 let leaf = leaf.store(&mut new, store)?;
                 farthest.extend(row.map(|row| (leaf.number, row)));
-                deltas.extend((!delta.is_empty()).then_some((leaf.number, delta)));
                 leaves.push(leaf);
             }
             new.add_branch(&leaves, store)?;
         }
-        let positions = (0..new.branches.len() as u32).flat_map(|branch| new.positions(branch));
-        let arrivals = positions.filter_map(|at| Some((at, deltas.remove(&new.leaf(at).number)?)));
-        new.merge(&Vec::from_iter(arrivals), records, store)?;
 
-        let is_right = is_enough(new.totals.primaries) && are_near(&new, &farthest, records);
+        let is_right = is_enough(new.totals.rows) && are_near(&new, &farthest, records);
         match is_right {
             true => *tree = new,
             false => tree.totals.next = new.totals.next,
@@ -165,7 +146,7 @@ impl Memberships<'_> {
 struct Rows {
     /// The live row that has each fingerprint, or [`NOBODY`]. No row has two.
     by_position: Vec<Row>,
-    /// Whether each row's primary copy has been given to a leaf.
+    /// Whether each row has been given to a leaf.
     is_placed: Vec<bool>,
 }
 
@@ -185,71 +166,38 @@ impl Rows {
         positions.as_chunks().0.iter().filter_map(row).filter(|&row| row != NOBODY).collect()
     }
 
-    /// A leaf's members, unless it makes no sense or has no copy of the kind that it is for.
-    fn take(
-        &mut self,
-        leaf: &DescribedLeaf<'_>,
-        is_residual: bool,
-        width: usize,
-    ) -> Option<Members> {
-        let mut centroid = Centroid::from_coordinates(leaf.step, &leaf.coordinates, width)?;
-        if is_residual {
-            centroid.shape.radius = Shape::RESIDUAL;
-        }
-        let [base, delta] = &leaf.lists;
-        (base.len() + delta.len() <= piece_len(width)).then_some(())?;
-        let (primaries, seconds) = (self.place(base), self.among(&base.seconds));
-        if is_residual { &seconds } else { &primaries }.first()?;
-        let entries = |primaries: Vec<Row>, seconds: Vec<Row>| {
-            let of = |is_primary| move |row| Entry { row, is_primary };
-            Vec::from_iter(
-                primaries.into_iter().map(of(true)).chain(seconds.into_iter().map(of(false))),
-            )
-        };
-        let delta = entries(self.place(delta), self.among(&delta.seconds));
-        let entries = entries(primaries, seconds);
-        // Each member that is missing would shift all the later blocks.
-        let order = if entries.len() == base.len() { Order::AsGiven } else { Order::Arranged };
-        Some(Members { centroid, base: entries, order, delta })
-    }
-
-    /// Those of a list's primary copies that no other has had.
-    fn place(&mut self, list: &List<'_>) -> Vec<Row> {
-        let mut rows = self.among(&list.primaries);
+    /// A leaf's members, unless it makes no sense or has none.
+    fn take(&mut self, leaf: &DescribedLeaf<'_>, width: usize) -> Option<Members> {
+        let centroid = Centroid::from_coordinates(leaf.step, &leaf.coordinates, width)?;
+        let mut rows = leaf.lists.each_ref().map(|list| self.among(&list.rows)).concat();
+        (rows.len() <= piece_len(width)).then_some(())?;
         rows.retain(|&row| !replace(&mut self.is_placed[row as usize], true));
-        rows
+        (!rows.is_empty()).then_some(Members { centroid, rows })
     }
 }
 
 /// What goes into one leaf.
 struct Members {
     centroid: Centroid,
-    /// It starts with a primary copy, or in a residual list with a second one.
-    base: Vec<Entry>,
-    order: Order,
-    delta: Vec<Entry>,
+    rows: Vec<Row>,
 }
 
 impl Members {
-    /// The leaf with its base alone, and its farthest primary copy.
+    /// The leaf, and its farthest row.
     fn leaf(&self, space: &Space, records: &Records) -> (NewLeaf, Option<Row>) {
-        let batch = Batch::decode(&self.base, records);
-        if self.centroid.shape.is_residual() {
-            let all = Vec::from_iter(0..self.base.len());
-            return (batch.residual_list(space, &all, self.order), None);
-        }
+        let batch = Batch::decode(&self.rows, records);
         let mut middle = vec![0.0; space.width()];
         self.centroid.decode(&mut middle);
         let distance = |point: &[f32]| dense::squared_distance(Isa::best(), point, &middle);
-        let primaries = self.base.iter().zip(batch.points.iter()).filter(|it| it.0.is_primary);
-        let farthest = primaries.clone().max_by_key(|(_, point)| distance(point).to_bits());
-        let mut leaf = batch.leaf_at(space, &self.centroid, self.order);
+        let members = self.rows.iter().zip(batch.points.iter());
+        let farthest = members.max_by_key(|(_, point)| distance(point).to_bits());
+        let mut leaf = batch.leaf_at(space, &self.centroid);
         // The maker's own copy of the centroid may have been damaged.
-        let offset = distance(&kmeans::mean(primaries.map(|(_, point)| point)));
+        let offset = distance(&kmeans::mean(batch.points.iter()));
         if offset > MOST_OFFSET * leaf.centroid.shape.variance {
-            leaf = batch.leaf(space, &Vec::from_iter(0..self.base.len()), self.order);
+            leaf = batch.leaf(space, &Vec::from_iter(0..self.rows.len()));
         }
-        (leaf, farthest.map(|(entry, _)| entry.row))
+        (leaf, farthest.map(|(&row, _)| row))
     }
 }
 
@@ -291,9 +239,7 @@ mod tests {
             let coordinates = bytemuck::cast_slice(&[value; 64]).to_vec();
             let members = Members {
                 centroid: Centroid::from_coordinates(0.0, &coordinates, 64).unwrap(),
-                base: (0..10).map(|row| Entry { row, is_primary: true }).collect(),
-                order: Order::AsGiven,
-                delta: Vec::new(),
+                rows: (0..10).collect(),
             };
             let (leaf, _) = members.leaf(&space, &records);
             assert_eq!(leaf.centroid.coordinates == coordinates, is_kept);

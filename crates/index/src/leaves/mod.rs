@@ -1,12 +1,10 @@
 //! An inverted file (IVF) of one-bit codes: small *leaves* of rows around local centroids.
 //!
-//! Every live row has a *primary* copy in its nearest leaf, and most have a *second* copy in a
-//! `residual` list. Both hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
+//! Every live row is in one leaf. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
 //! to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones out, and `rebuild`
 //! clusters it afresh, unless `memberships` say how another index did. All of it follows from the
 //! records, so whatever is damaged is made again.
 
-mod arrange;
 mod assign;
 mod branch;
 mod bulk_load;
@@ -21,7 +19,6 @@ mod purge;
 mod query;
 mod reassign;
 mod rebuild;
-mod residual;
 mod route;
 mod strays;
 mod tree;

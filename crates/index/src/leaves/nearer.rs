@@ -61,7 +61,7 @@ impl NearerLeaves {
     ) -> Assignment {
         let NearerLeaves { query, local, candidates } = self;
         query.set(point, Metric::L2);
-        let (mut primary, mut distance) = (known, query.distance(&known.of(branches).centroid));
+        let (mut nearest, mut distance) = (known, query.distance(&known.of(branches).centroid));
         candidates.found.clear();
         for &number in chosen {
             let branch = &branches[number as usize];
@@ -81,10 +81,10 @@ impl NearerLeaves {
         for &(bound, leaf) in &*found {
             if bound < distance {
                 let measured = query.distance(&leaf.of(branches).centroid);
-                (primary, distance) =
-                    if measured < distance { (leaf, measured) } else { (primary, distance) };
+                (nearest, distance) =
+                    if measured < distance { (leaf, measured) } else { (nearest, distance) };
             }
         }
-        Assignment { primary, distance, ..Assignment::default() }
+        Assignment { leaf: nearest, distance, ..Assignment::default() }
     }
 }

@@ -1,4 +1,4 @@
-//! Making new leaves out of entries.
+//! Making new leaves out of rows.
 
 use std::sync::Arc;
 
@@ -6,32 +6,31 @@ use cellsync_codec::Space;
 
 use super::assign;
 use super::branch::{Branch, Leaf};
-use super::centroid::{Centroid, Encoder, Shape};
+use super::centroid::{Centroid, Encoder};
 use super::points::Points;
-use super::posting_list::{self, Entry, Order, PostingList};
-use super::reassign::Cluster;
+use super::posting_list;
 use super::tree::{LISTS, Tree};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::records::{Records, Row};
 
-/// How many primary copies a leaf is made with.
+/// How many rows a leaf is made with.
 pub(super) const LEAF_ROWS: usize = 192;
 
 /// A leaf with fewer live rows isn't worth a visit.
 pub(super) const FEWEST_ROWS: usize = LEAF_ROWS / 4;
 
-/// A leaf with more entries is split.
-const MOST_ENTRIES: usize = 512;
+/// A leaf with more rows is split.
+const MOST_ROWS: usize = 512;
 
-/// Into how many leaves so many entries should go.
-pub(super) fn parts_for(entries: usize) -> usize {
-    if entries <= MOST_ENTRIES { 1 } else { 2 * entries / MOST_ENTRIES }
+/// Into how many leaves so many rows should go.
+pub(super) fn parts_for(rows: usize) -> usize {
+    if rows <= MOST_ROWS { 1 } else { 2 * rows / MOST_ROWS }
 }
 
-/// Entries and their points.
+/// Rows and their points.
 pub(super) struct Batch<'a> {
-    pub entries: &'a [Entry],
+    pub rows: &'a [Row],
     pub points: Points,
 }
 
@@ -39,61 +38,42 @@ pub(super) struct Batch<'a> {
 pub(super) struct NewLeaf {
     pub centroid: Centroid,
     blob: Vec<u8>,
-    /// Rows whose primary copies were left out, and must be inserted anew.
+    /// Rows that were left out, and must be inserted anew.
     pub evicted: Vec<Row>,
 }
 
 impl<'a> Batch<'a> {
-    pub fn decode(entries: &'a [Entry], records: &Records) -> Batch<'a> {
-        let rows: Vec<_> = entries.iter().map(|entry| entry.row).collect();
-        Batch { entries, points: Points::of_rows(records, &rows) }
+    pub fn decode(rows: &'a [Row], records: &Records) -> Batch<'a> {
+        Batch { rows, points: Points::of_rows(records, rows) }
     }
 
-    /// The positions of the entries, in as many clusters as they need leaves.
+    /// The positions of the rows, in as many clusters as they need leaves.
     pub fn clusters(&self) -> Vec<Vec<usize>> {
-        self.points.cluster(parts_for(self.entries.len()))
+        self.points.cluster(parts_for(self.rows.len()))
     }
 
-    /// The centroid of a cluster's primary copies, or of its second ones if it has no others.
     pub fn centroid(&self, space: &Space, cluster: &[usize]) -> Centroid {
-        let has_primary = cluster.iter().any(|&at| self.entries[at].is_primary);
-        let members = cluster.iter().filter(|&&at| self.entries[at].is_primary == has_primary);
-        Centroid::of(space.metric(), members.map(|&at| self.points.get(at)))
+        Centroid::of(space.metric(), cluster.iter().map(|&at| self.points.get(at)))
     }
 
-    pub fn leaf(&self, space: &Space, cluster: &[usize], order: Order) -> NewLeaf {
-        self.leaf_around(space, self.centroid(space, cluster), cluster, order)
+    pub fn leaf(&self, space: &Space, cluster: &[usize]) -> NewLeaf {
+        self.leaf_around(space, self.centroid(space, cluster), cluster)
     }
 
-    /// A residual list of some second copies, around their mean.
-    pub fn residual_list(&self, space: &Space, cluster: &[usize], order: Order) -> NewLeaf {
-        let mut centroid = self.centroid(space, cluster);
-        centroid.shape.radius = Shape::RESIDUAL;
-        self.leaf_around(space, centroid, cluster, order)
-    }
-
-    fn leaf_around(
-        &self,
-        space: &Space,
-        centroid: Centroid,
-        cluster: &[usize],
-        order: Order,
-    ) -> NewLeaf {
+    fn leaf_around(&self, space: &Space, centroid: Centroid, cluster: &[usize]) -> NewLeaf {
         let mut encoder = Encoder::new(&centroid, space.width(), space.metric());
-        let members = cluster.iter().map(|&at| (self.entries[at], self.points.get(at)));
-        let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members, order);
+        let members = cluster.iter().map(|&at| (self.rows[at], self.points.get(at)));
+        let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members);
         NewLeaf { centroid, blob, evicted: Vec::new() }
     }
 
-    /// One leaf of all the entries, around the `centroid` that they chose.
-    pub fn leaf_at(&self, space: &Space, centroid: &Centroid, order: Order) -> NewLeaf {
-        let primaries = self.points.iter().zip(self.entries).filter(|(_, entry)| entry.is_primary);
-        let centroid =
-            centroid.for_assigned(space.metric(), space.width(), primaries.map(|it| it.0));
-        self.leaf_around(space, centroid, &Vec::from_iter(0..self.entries.len()), order)
+    /// One leaf of all the rows, around the `centroid` that they chose.
+    pub fn leaf_at(&self, space: &Space, centroid: &Centroid) -> NewLeaf {
+        let centroid = centroid.for_assigned(space.metric(), space.width(), self.points.iter());
+        self.leaf_around(space, centroid, &Vec::from_iter(0..self.rows.len()))
     }
 
-    /// The leaves that succeed one in `branches`, which had these entries around its `old` centroid.
+    /// The leaves that succeed one in `branches`, which had these rows around its `old` centroid.
     /// Unless that was loose, misplaced members are left out so that they needn't be loose either.
     pub fn successors(
         &self,
@@ -103,30 +83,22 @@ impl<'a> Batch<'a> {
     ) -> Vec<NewLeaf> {
         let successor = |cluster: Vec<usize>| {
             if old.shape.is_loose() {
-                return self.leaf(space, &cluster, Order::Arranged);
+                return self.leaf(space, &cluster);
             }
             let mut centroid = self.centroid(space, &cluster);
             centroid.shape.radius = old.shape.radius;
             let (misplaced, kept): (Vec<usize>, Vec<usize>) = {
                 let mut is_misplaced = assign::misplacement_test(branches, [old, &centroid]);
-                cluster.iter().partition(|&&at| {
-                    self.entries[at].is_primary && is_misplaced(self.points.get(at))
-                })
+                cluster.iter().partition(|&&at| is_misplaced(self.points.get(at)))
             };
-            let evicted = misplaced.into_iter().map(|at| self.entries[at].row).collect();
-            NewLeaf { evicted, ..self.leaf_around(space, centroid, &kept, Order::Arranged) }
+            let evicted = misplaced.into_iter().map(|at| self.rows[at]).collect();
+            NewLeaf { evicted, ..self.leaf_around(space, centroid, &kept) }
         };
         self.clusters().into_iter().map(successor).collect()
     }
 }
 
 impl NewLeaf {
-    /// Its centroid and its rows.
-    pub fn cluster(&self, width: usize) -> Cluster {
-        let rows = PostingList::new(&self.blob, width).entries().map(|entry| entry.row);
-        Cluster { centroid: self.centroid.clone(), rows: rows.collect() }
-    }
-
     /// Puts it in the blob store. It is in no branch yet.
     pub fn store(self, tree: &mut Tree, store: &mut BlobStore) -> Result<Leaf> {
         let mut leaf = Leaf::bare(tree.take_number(), self.centroid);

@@ -6,13 +6,13 @@ use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
 
-/// A purge starts when one primary copy in this many is dead, and rewrites the leaves that have half
+/// A purge starts when one row in this many is dead, and rewrites the leaves that have half
 /// that share. A lower share would buy a little speed with many more bytes written.
 const DEAD_ONE_IN: usize = 10;
 
 impl Tree {
     pub fn needs_purge(&self, records: &Records) -> bool {
-        self.totals.primaries.saturating_sub(records.count()) * DEAD_ONE_IN > self.totals.primaries
+        self.totals.rows.saturating_sub(records.count()) * DEAD_ONE_IN > self.totals.rows
     }
 
     /// Purges one branch's leaves, and moves the rows of those that have dwindled to their
@@ -21,10 +21,10 @@ impl Tree {
         let (mut worn, mut dwindled, mut unplaced) = (Vec::new(), Vec::new(), Vec::new());
         for position in self.positions(branch) {
             let held = self.leaf(position).len(self.width());
-            let live = self.entries(position, records, store)?;
+            let live = self.live_rows(position, records, store)?;
             if live.len() < FEWEST_ROWS && live.len() * 2 <= held {
                 dwindled.push(position);
-                unplaced.extend(live.iter().filter(|one| one.is_primary).map(|one| one.row));
+                unplaced.extend(live);
             } else if held.saturating_sub(live.len()) * 2 * DEAD_ONE_IN > held {
                 worn.push((position, Vec::new()));
             }
@@ -37,14 +37,14 @@ impl Tree {
         Ok(())
     }
 
-    /// Drops every damaged list, and adds each live row that then has no primary copy. Returns how
+    /// Drops every damaged list, and adds each live row that then has no leaf. Returns how
     /// many that was.
     pub fn fill_gaps(&mut self, records: &Records, store: &mut BlobStore) -> Result<usize> {
         let mut held = vec![false; records.end() as usize];
         for branch in 0..self.branches.len() as u32 {
             for position in self.positions(branch) {
-                for entry in self.entries(position, records, store)? {
-                    held[entry.row as usize] |= entry.is_primary;
+                for row in self.live_rows(position, records, store)? {
+                    held[row as usize] = true;
                 }
             }
         }

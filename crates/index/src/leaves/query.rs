@@ -201,7 +201,7 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::super::centroid::Encoder;
-    use super::super::posting_list::{self, Entry, Order, PostingList};
+    use super::super::posting_list::{self, PostingList};
     use super::*;
 
     /// The two members differ by as much in every coordinate, which leaves the radius nothing to spare.
@@ -223,9 +223,9 @@ mod tests {
             let members = [point(-1.0), point(1.0)];
             let members = members.iter().map(Vec::as_slice);
             let centroid = Centroid::of(metric, members.clone());
-            let entries = Entry::primaries(&[0, 1]).into_iter().zip(members.clone());
+            let entries = (0..2).zip(members.clone());
             let encoder = &mut Encoder::new(&centroid, 64, metric);
-            let blob = posting_list::write(64, &[], |_| true, encoder, entries, Order::AsGiven);
+            let blob = posting_list::write(64, &[], |_| true, encoder, entries);
             let radius = PostingList::new(&blob, 64).radius(&space);
             for point in [1.0, 1.1, 3.0, 100.0].map(point) {
                 let mut query = PreparedQuery::default();

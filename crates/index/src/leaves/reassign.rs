@@ -148,7 +148,7 @@ fn nearest_among(
     let assignment = |(at, point)| {
         let leaf = nearest.row(at).unwrap_or(0);
         let distance = dense::squared_distance(isa, point, centroids.get(leaf));
-        Assignment { primary: leaves[leaf], distance, ..Assignment::default() }
+        Assignment { leaf: leaves[leaf], distance, ..Assignment::default() }
     };
     points.iter().enumerate().map(assignment).collect()
 }
@@ -189,6 +189,6 @@ mod tests {
             &Targets::new(&branches, 64),
             Effort::Rough,
         );
-        assert_eq!(Vec::from_iter(found.iter().map(|it| it.primary.of(&branches).number)), asked);
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.leaf.of(&branches).number)), asked);
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! A few quick rounds give each [`Cluster`]'s rows to their nearest centroids, and then move, split or
 //! drop the centroids, all in memory. A last round finds each row's leaf and writes new leaves, beside
-//! the old ones that searches go on using. The residual lists follow, and then all are swapped in. An
+//! the old ones that searches go on using. Then they are swapped in. An
 //! interrupted rebuild starts again.
 
-use std::mem::{replace, take};
+use std::mem::replace;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -16,9 +16,7 @@ use super::branch::{Branch, Leaf};
 use super::centroid::Shape;
 use super::new_leaf::{Batch, FEWEST_ROWS, NewLeaf, parts_for};
 use super::points::piece_len;
-use super::posting_list::{Entry, Order};
 use super::reassign::{Cluster, Effort, Targets};
-use super::residual::{self, Grouping, push_sparingly};
 use super::tree::{self, Totals, Tree};
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -53,10 +51,6 @@ pub(crate) struct Rebuild {
     /// What has been gathered: the next round's clusters, and at last each branch's leaves.
     next: Vec<Cluster>,
     leaves: Vec<Vec<Leaf>>,
-    /// The residual lists: while their rows are chosen, until they are stored, and after.
-    grouping: Option<Grouping>,
-    groups: Vec<Vec<Row>>,
-    lists: Vec<Leaf>,
     /// Rows that the new leaves have left out, or that damage had taken from the old ones.
     unplaced: Vec<Row>,
 }
@@ -68,16 +62,14 @@ impl Rebuild {
         tree.drop_unused_blobs(store);
         let mut is_listed = vec![false; records.end() as usize];
         let cluster = |leaf: &Leaf| {
-            let entries = leaf.lists(tree.width()).into_iter().flat_map(|list| list.entries());
-            let mut rows = Vec::from_iter(entries.filter(|one| one.is_primary).map(|one| one.row));
+            let mut rows = Vec::from_iter(leaf.members(tree.width()));
             rows.retain(|&row| {
                 records.is_live(row) && !replace(&mut is_listed[row as usize], true)
             });
             rows.shrink_to_fit();
             Cluster { centroid: leaf.centroid.clone(), rows }
         };
-        let own = tree.leaves().filter(|leaf| !leaf.centroid.shape.is_residual());
-        let clusters = own.map(cluster).collect();
+        let clusters = tree.leaves().map(cluster).collect();
         let lost =
             (0..records.end()).filter(|&row| records.is_live(row) && !is_listed[row as usize]);
         // Each round reads every record twice, in no order, which is slow if they are on the disk.
@@ -104,11 +96,9 @@ impl Rebuild {
         Rebuild { end, rounds_left, branches, clusters, members, ..Rebuild::default() }
     }
 
-    /// Whether it is writing leaves and lists, which no search reaches until the swap.
+    /// Whether it is writing leaves, which no search reaches until the swap.
     pub fn is_making_leaves(&self) -> bool {
-        self.rounds_left == 0
-            && self.clusters.is_empty()
-            && !(self.members.is_empty() && self.grouping.is_none() && self.groups.is_empty())
+        self.rounds_left == 0 && self.clusters.is_empty() && !self.members.is_empty()
     }
 
     /// Takes one step, and returns what is left to do, or at last how many rows are loose.
@@ -125,13 +115,6 @@ impl Rebuild {
                 0 => self.make_leaves(&members, tree, records, store)?,
                 _ => self.move_centroids(&members, &tree.space, records),
             }
-        } else if let Some(grouping) = &mut self.grouping {
-            if let Some(groups) = grouping.step(&tree.space, records) {
-                (self.grouping, self.groups) = (None, groups);
-            }
-        } else if !self.groups.is_empty() {
-            let lists = residual::make_lists(&tree.space, &mut self.groups, records);
-            self.lists.extend(store_all(lists, tree, store)?);
         } else if self.rounds_left == 0 {
             return self.swap(tree, records, store).map(ControlFlow::Break);
         } else if self.next.is_empty() {
@@ -152,24 +135,24 @@ impl Rebuild {
         let assignments =
             clusters.par_iter().flat_map_iter(|one| one.reassign(&targets, effort, records));
         for (row, assigned) in assignments.collect::<Vec<_>>() {
-            let at = assigned.primary;
+            let at = assigned.leaf;
             push_sparingly(&mut self.members[at.branch as usize][at.leaf as usize], row);
         }
     }
 
     /// Makes the next round's clusters from the members of one branch.
     fn move_centroids(&mut self, members: &[Members], space: &Space, records: &Records) {
-        let clusters = |entries: &[Entry]| -> Vec<Cluster> {
-            let batch = Batch::decode(entries, records);
-            let parts = (entries.len() + PART_ROWS / 2) / PART_ROWS;
-            let clusters = batch.points.cluster(if entries.len() < MOST_ROWS { 1 } else { parts });
+        let clusters = |rows: &[Row]| -> Vec<Cluster> {
+            let batch = Batch::decode(rows, records);
+            let parts = (rows.len() + PART_ROWS / 2) / PART_ROWS;
+            let clusters = batch.points.cluster(if rows.len() < MOST_ROWS { 1 } else { parts });
             let cluster = |cluster: &Vec<usize>| Cluster {
                 centroid: batch.centroid(space, cluster),
-                rows: cluster.iter().map(|&at| entries[at].row).collect(),
+                rows: cluster.iter().map(|&at| rows[at]).collect(),
             };
             clusters.iter().map(cluster).collect()
         };
-        let groups = Vec::from_iter(members.iter().map(|members| live_entries(members, records)));
+        let groups = Vec::from_iter(members.iter().map(|members| live_rows(members, records)));
         let pieces = groups.par_iter().flat_map(|group| group.par_chunks(piece(space)));
         self.next.par_extend(pieces.flat_map_iter(clusters));
     }
@@ -184,33 +167,23 @@ impl Rebuild {
     ) -> Result<()> {
         let new_leaves = |(members, old): (&Members, &Leaf)| -> Vec<NewLeaf> {
             // Every member was given to its nearest centroid.
-            let (entries, old) = (live_entries(members, records), old.centroid.clone());
+            let (rows, old) = (live_rows(members, records), old.centroid.clone());
             // Moving the centroid once more would misplace a few members, and each would start a delta.
-            if !entries.is_empty() && parts_for(entries.len()) == 1 {
-                return vec![Batch::decode(&entries, records).leaf_at(
-                    &tree.space,
-                    &old,
-                    Order::Arranged,
-                )];
+            if !rows.is_empty() && parts_for(rows.len()) == 1 {
+                return vec![Batch::decode(&rows, records).leaf_at(&tree.space, &old)];
             }
             let successors =
                 |piece| Batch::decode(piece, records).successors(&tree.space, &old, &self.branches);
-            entries.par_chunks(piece(&tree.space)).flat_map_iter(successors).collect()
+            rows.par_chunks(piece(&tree.space)).flat_map_iter(successors).collect()
         };
         let groups = members.par_iter().zip(&self.branches[self.members.len()].leaves);
         let leaves: Vec<NewLeaf> = groups.flat_map_iter(new_leaves).collect();
         self.unplaced.extend(leaves.iter().flat_map(|leaf| &leaf.evicted));
-        self.next.extend(leaves.iter().map(|leaf| leaf.cluster(tree.width())));
         self.leaves.push(store_all(leaves, tree, store)?);
-        if self.members.is_empty() {
-            self.branches.clear();
-            self.grouping = Grouping::new(&tree.space, take(&mut self.next), records);
-        }
         Ok(())
     }
 
     fn swap(mut self, tree: &mut Tree, records: &Records, store: &mut BlobStore) -> Result<usize> {
-        self.leaves.extend(tree::into_branches(&tree.space, &self.lists));
         self.leaves.iter_mut().flatten().for_each(|leaf| tree::attach(leaf, store));
         tree.has_gaps = self.leaves.iter().flatten().any(|leaf| leaf.blobs[Leaf::BASE].is_empty());
         tree.branches = Arc::default();
@@ -226,13 +199,21 @@ impl Rebuild {
     }
 }
 
-/// The most entries that one thread decodes at once.
+/// The most rows that one thread decodes at once.
 fn piece(space: &Space) -> usize {
     piece_len(space.width()) / 4
 }
 
-fn live_entries(rows: &Members, records: &Records) -> Vec<Entry> {
-    Entry::primaries(&Vec::from_iter(rows.iter().copied().filter(|&row| records.is_live(row))))
+fn live_rows(rows: &Members, records: &Records) -> Vec<Row> {
+    rows.iter().copied().filter(|&row| records.is_live(row)).collect()
+}
+
+/// [`Vec::push`] without the doubling, which would leave a third of a rebuild's memory unused.
+fn push_sparingly(rows: &mut Vec<Row>, row: Row) {
+    if rows.len() == rows.capacity() {
+        rows.reserve_exact(16 + rows.len() / 8);
+    }
+    rows.push(row);
 }
 
 /// Stores leaves, and returns them bare. Compaction may move a blob, so each is looked up at the swap.

@@ -146,27 +146,12 @@ pub(super) struct Router {
 }
 
 impl Router {
-    /// About the `count` leaves that are nearest by squared distance, nearest first. None is a
-    /// residual list.
+    /// About the `count` leaves that are nearest by squared distance, nearest first.
     pub fn nearest(&mut self, branches: &[Arc<Branch>], point: &[f32], count: usize) -> &[Probe] {
-        self.start(point, Branch::positions(branches, false));
-        self.nearest_in_chosen(branches, count)
-    }
-
-    /// About the nearest residual list.
-    pub fn nearest_list(
-        &mut self,
-        branches: &[Arc<Branch>],
-        point: &[f32],
-    ) -> Option<LeafPosition> {
-        self.start(point, Branch::positions(branches, true));
-        Some(self.nearest_in_chosen(branches, 1).first()?.position)
-    }
-
-    fn start(&mut self, point: &[f32], chosen: impl Iterator<Item = u32>) {
         self.query.set(point, Metric::L2);
         self.chosen.clear();
-        self.chosen.extend(chosen);
+        self.chosen.extend(0..branches.len() as u32);
+        self.nearest_in_chosen(branches, count)
     }
 
     /// [`Router::nearest`], but in a vast index among the nearest branches only. A rebuild routes some rows of
@@ -177,14 +162,11 @@ impl Router {
         point: &[f32],
         count: usize,
     ) -> &[Probe] {
-        if Branch::positions(branches, false).count() <= WIDE_BRANCHES {
+        if branches.len() <= WIDE_BRANCHES {
             return self.nearest(branches, point, count);
         }
         self.query.set(point, Metric::L2);
-        let distance = |branch: &Arc<Branch>| match branch.is_residual {
-            true => f32::INFINITY,
-            false => self.query.distance(&branch.centroid),
-        };
+        let distance = |branch: &Arc<Branch>| self.query.distance(&branch.centroid);
         let mut distances = Vec::from_iter(branches.iter().map(distance));
         distances.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
         signs::smallest(Isa::best(), &distances, WIDE_BRANCHES, &mut self.chosen);

@@ -13,7 +13,6 @@ use super::branch::Leaf;
 use super::centroid::Shape;
 use super::new_leaf::Batch;
 use super::points::Points;
-use super::posting_list::{Entry, Order};
 use super::query::PreparedQuery;
 use super::route::LeafPosition;
 use super::tree::Tree;
@@ -35,12 +34,12 @@ impl Tree {
     /// How many rows those hold, live or dead.
     pub fn loose_rows(&self) -> usize {
         let lists = self.loose_leaves().flat_map(|at| self.leaf(at).lists(self.width()));
-        lists.map(|list| list.primaries()).sum()
+        lists.map(|list| list.rows.len()).sum()
     }
 
     /// Whether a row's nearest leaf has a spread that is true of it, and stands out from the others.
     pub(super) fn fits(&self, assigned: &Assignment) -> bool {
-        let leaf = self.leaf(assigned.primary);
+        let leaf = self.leaf(assigned.leaf);
         let Shape { variance, .. } = leaf.centroid.shape;
         let reach = match self.space.metric() {
             // There the variance is that of the farthest member, and the codes know the mean.
@@ -62,27 +61,25 @@ impl Tree {
     pub(super) fn place_strays(
         &mut self,
         rows: &[Row],
-        arrivals: &mut BTreeMap<LeafPosition, Vec<Entry>>,
+        arrivals: &mut BTreeMap<LeafPosition, Vec<Row>>,
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
-        let entries = Entry::primaries(rows);
         let mut leaves = Vec::from_iter(self.loose_leaves());
         if leaves.is_empty() {
-            let batch = Batch::decode(&entries, records);
+            let batch = Batch::decode(rows, records);
             let clusters = batch.clusters();
-            let leaves =
-                clusters.iter().map(|cluster| batch.leaf(&self.space, cluster, Order::Arranged));
+            let leaves = clusters.iter().map(|cluster| batch.leaf(&self.space, cluster));
             let leaves = Vec::from_iter(leaves).into_iter().map(|leaf| leaf.store(self, store));
             let leaves = leaves.collect::<Result<Vec<_>>>()?;
             return self.add_branch(&leaves, store);
         }
-        for (entry, point) in entries.into_iter().zip(Points::of_rows(records, rows).iter()) {
+        for (&row, point) in rows.iter().zip(Points::of_rows(records, rows).iter()) {
             self.sort_by_nearness(&mut leaves, point);
-            arrivals.entry(leaves[0]).or_default().push(entry);
+            arrivals.entry(leaves[0]).or_default().push(row);
         }
         Ok(())
     }

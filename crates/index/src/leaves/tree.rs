@@ -27,8 +27,8 @@ pub(super) const BRANCH_LEAVES: usize = 128;
 pub(crate) struct Totals {
     /// The number of the next leaf or branch.
     pub next: u32,
-    /// Primary copies, of live and dead rows.
-    pub primaries: usize,
+    /// Live and dead.
+    pub rows: usize,
     pub bytes: usize,
 }
 
@@ -38,7 +38,7 @@ pub(crate) struct Tree {
     pub space: Space,
     pub branches: Arc<Vec<Arc<Branch>>>,
     pub totals: Totals,
-    /// Whether damage may have left live rows without a primary copy.
+    /// Whether damage may have left live rows without a leaf.
     pub has_gaps: bool,
 }
 
@@ -51,8 +51,8 @@ impl Tree {
         tree
     }
 
-    /// Maps the branches that are intact, and their lists. It reads no list.
-    pub fn read(space: &Space, totals: Totals, store: &mut BlobStore) -> Tree {
+    /// Maps the branches that are intact, and their lists. It reads no list, and drops any spare ones.
+    pub fn read(space: &Space, mut totals: Totals, store: &mut BlobStore) -> Tree {
         let (mut branches, mut bytes, mut blobs) = (Vec::new(), 0, 0);
         store.fetch(BRANCH);
         for (number, blob) in store.list(BRANCH) {
@@ -61,11 +61,16 @@ impl Tree {
                 store.remove(BlobId { kind: BRANCH, number });
                 continue;
             };
-            for leaf in &mut branch.leaves {
-                attach(leaf, store);
-                bytes += leaf.blobs.iter().map(Bytes::len).sum::<usize>();
-                blobs += usize::from(!leaf.blobs[Leaf::BASE].is_empty());
+            branch.leaves.iter_mut().for_each(|leaf| attach(leaf, store));
+            let size: usize =
+                branch.leaves.iter().flat_map(|leaf| &leaf.blobs).map(Bytes::len).sum();
+            if branch.leaves.iter().any(|leaf| leaf.centroid.shape.is_spare()) {
+                totals.bytes = totals.bytes.saturating_sub(size);
+                store.remove(BlobId { kind: BRANCH, number });
+                continue;
             }
+            bytes += size;
+            blobs += branch.leaves.iter().filter(|leaf| !leaf.blobs[Leaf::BASE].is_empty()).count();
             branches.push(Arc::new(branch));
         }
         let has_gaps = bytes != totals.bytes;
@@ -99,18 +104,8 @@ impl Tree {
         self.has_gaps = true;
     }
 
-    /// Whether it has no leaf that could take a primary copy.
     pub fn is_empty(&self) -> bool {
-        self.branches.iter().all(|branch| branch.is_residual)
-    }
-
-    /// Whether release 0.2.0 made its leaves, which put second copies in ordinary ones. Nearly all
-    /// of those have some, so it reads only a few.
-    pub fn predates_residual_lists(&self) -> bool {
-        let assigned = self.leaves().filter(|leaf| !leaf.centroid.shape.is_loose());
-        let mut bases = assigned.take(16).map(|leaf| leaf.list(Leaf::BASE, self.width()));
-        self.branches.iter().all(|branch| !branch.is_residual)
-            && bases.any(|base| base.primaries() < base.rows.len())
+        self.branches.is_empty()
     }
 
     pub fn width(&self) -> usize {
@@ -174,9 +169,8 @@ impl Tree {
         };
         let old = self.leaf(position).blobs[which].clone();
         self.leaf_mut(position).set(which, stored);
-        let primaries = |blob| PostingList::new(blob, self.space.width()).primaries();
-        self.totals.primaries =
-            (self.totals.primaries + primaries(blob)).saturating_sub(primaries(&old));
+        let rows = |blob| PostingList::new(blob, self.space.width()).rows.len();
+        self.totals.rows = (self.totals.rows + rows(blob)).saturating_sub(rows(&old));
         self.totals.bytes = (self.totals.bytes + blob.len()).saturating_sub(old.len());
         Ok(())
     }
@@ -239,14 +233,14 @@ impl Tree {
 
     fn count_in<'a>(&mut self, leaves: impl IntoIterator<Item = &'a Leaf>) {
         for blob in leaves.into_iter().flat_map(|leaf| &leaf.blobs) {
-            self.totals.primaries += PostingList::new(blob, self.width()).primaries();
+            self.totals.rows += PostingList::new(blob, self.width()).rows.len();
             self.totals.bytes += blob.len();
         }
     }
 
     /// Makes the totals true again, whatever damage did to them.
     pub fn recount(&mut self) {
-        (self.totals.primaries, self.totals.bytes) = (0, 0);
+        (self.totals.rows, self.totals.bytes) = (0, 0);
         let branches = self.branches.clone();
         self.count_in(branches.iter().flat_map(|branch| &branch.leaves));
     }

@@ -1,4 +1,4 @@
-//! Scanning the primary copies in some leaves, and judging whether to score a filter's matches instead.
+//! Scanning some leaves, and judging whether to score a filter's matches instead.
 
 use std::ops::Range;
 
@@ -47,7 +47,7 @@ pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f3
     passing * MATCH_COST < share * cost && part.records.are_codes_in_memory()
 }
 
-/// Scans the primary copies of the selected rows in some leaves.
+/// Scans the selected rows in some leaves.
 pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
     for some in leaves.chunks(CHECKED_TOGETHER) {
         scan_unchecked(scope, some, limit, harvest);
@@ -73,7 +73,7 @@ fn scan_unchecked(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harves
     blocks::scan(scope, lists.iter().flat_map(|(list, lanes)| list.spans(lanes)), limit, harvest);
 }
 
-/// The lists of some leaves that have primary copies of selected rows. Each comes with a range of `lanes`,
+/// The lists of some leaves that have selected rows. Each comes with a range of `lanes`,
 /// to which this appends a word for each of its blocks, with a bit for each such row.
 fn matching_lists<'a>(
     scope: &Scope<'a>,
@@ -86,15 +86,13 @@ fn matching_lists<'a>(
             [Leaf::BASE, Leaf::DELTA].into_iter().filter(|&at| !leaf.blobs[at].is_empty());
         present.map(|which| (which, leaf.list(which, scope.query.width())))
     };
-    let mut leaves = Lookahead::new(scope.leaves(leaves), |&leaf| {
-        lists(leaf).for_each(|(_, list)| list.prefetch_primaries());
-    });
+    let mut leaves = Lookahead::new(scope.leaves(leaves), |_| ());
     while let Some(leaf) = leaves.next() {
         if let Some(later) = leaves.peek(LEAVES_AHEAD).filter(|_| scope.selection.is_some()) {
-            lists(later).for_each(|(_, list)| prefetch(list.primary_rows()));
+            lists(later).for_each(|(_, list)| prefetch(list.rows));
         }
         for (which, list) in lists(leaf) {
-            let (start, rows) = (lanes.len(), list.primary_rows());
+            let (start, rows) = (lanes.len(), list.rows);
             row_bytes += scope.selection.map_or(0, |_| size_of_val(rows));
             lanes.extend(rows.chunks(LANES).map(|rows| match scope.selection {
                 Some(selection) => selection.test(rows),

@@ -7,7 +7,7 @@ use super::rerank::keep;
 use super::scope::Scope;
 use super::workers::Workers;
 use crate::blob_store::Trust;
-use crate::leaves::{Branch, LeafPosition};
+use crate::leaves::LeafPosition;
 
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 4;
@@ -30,9 +30,9 @@ pub(super) struct Unscanned {
 }
 
 impl Unscanned {
-    /// Starts with every leaf that has primary copies.
+    /// Starts with every leaf.
     pub fn measure(scope: &Scope<'_>, workers: &mut Workers) -> Unscanned {
-        let branches = Vec::from_iter(Branch::positions(scope.part.branches, false));
+        let branches = Vec::from_iter(0..scope.part.branches.len() as u32);
         let share_len = branches.len().div_ceil(workers.shares()).max(1);
         let mut shares = Vec::from_iter(branches.chunks(share_len).map(|some| (some, Vec::new())));
         workers.run(&mut shares, |_, (branches, leaves)| {

@@ -13,9 +13,8 @@ use crate::search::Calibrated;
 
 /// The seed of the checksum that follows a hint, so one of any other format fails it.
 const FORMAT: u64 = 2;
-/// Release 0.2.0's hints are laid out alike. That release would drop a newer one's residual lists,
-/// and with them the second copies that its recall needs.
-const FORMAT_WITHOUT_LISTS: u64 = 1;
+/// Release 0.2.0's hints are laid out alike.
+const FIRST_FORMAT: u64 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Hint<'a> {
@@ -74,7 +73,7 @@ impl SearchIndex {
 
 fn read(bytes: &[u8]) -> Option<Hint<'_>> {
     let (body, &checksum) = bytes.split_last_chunk()?;
-    let is_intact = [FORMAT, FORMAT_WITHOUT_LISTS]
+    let is_intact = [FORMAT, FIRST_FORMAT]
         .into_iter()
         .any(|seed| xxh3_64_with_seed(body, seed) == u64::from_le_bytes(checksum));
     is_intact.then(|| postcard::from_bytes(body).ok())?

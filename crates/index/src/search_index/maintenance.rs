@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::{Drift, LARGE_ROWS, LOOSE_ONE_IN, SearchIndex, churn};
+use super::{Drift, LOOSE_ONE_IN, SearchIndex, churn};
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::leaves::Rebuild;
@@ -93,12 +93,7 @@ impl Maintenance {
         } else {
             let is_unmeasured =
                 records.count() >= SMALL_ROWS && index.estimated_recall(records).is_none();
-            // An older release's leaves are as right as today's, so they serve until nothing else is due.
-            let is_outdated =
-                || records.count() > LARGE_ROWS && index.tree.predates_residual_lists();
-            (is_unmeasured || !index.is_settled(records))
-                .then_some(Need::Calibration)
-                .or_else(|| (is_outdated() && may_rebuild()).then_some(Need::Rebuild))
+            (is_unmeasured || !index.is_settled(records)).then_some(Need::Calibration)
         }
     }
 

@@ -26,9 +26,8 @@ struct Saved {
 }
 
 /// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
-/// Its version is also that of the tree's own blobs. Version 9 adds residual lists, which release
-/// 0.2.0 would take for ordinary leaves.
-const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 9, oldest_format: 8 };
+/// Its version is also that of the tree's own blobs. Version 10 has shorter posting lists.
+const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 10, oldest_format: 8 };
 const CALIBRATION: Saved =
     Saved { id: BlobId { kind: 64, number: 1 }, format: 5, oldest_format: 5 };
 
@@ -36,9 +35,6 @@ const CALIBRATION: Saved =
 /// one in that many has come in bulk.
 const ADDED_ONE_IN: usize = 4;
 const LOOSE_ONE_IN: usize = 16;
-
-/// A scan of more rows than this takes longer than a hard query of a full tablet.
-const LARGE_ROWS: usize = 250_000;
 
 /// Its estimate of recall is no longer given once one row in this many has been added.
 const UNMEASURED_ONE_IN: usize = 32;
@@ -48,7 +44,7 @@ const UNMEASURED_ONE_IN: usize = 32;
 struct Drift {
     /// The [`churn`] at that time.
     rebuilt_at: u64,
-    /// Rows added in bulk. They have no second copies, and a nearer leaf may exist.
+    /// Rows added in bulk. A nearer leaf may exist.
     loose: usize,
 }
 
@@ -83,7 +79,8 @@ fn churn(records: &Records) -> u64 {
 impl SearchIndex {
     /// Maps what was saved, reading little. What is unusable is made again from `records`.
     pub fn load(space: &Space, records: &Records, store: &mut BlobStore) -> Result<SearchIndex> {
-        let (tree, drift, calibration) = match LEAVES.read::<(Totals, Drift)>(store) {
+        let saved = LEAVES.read::<(Totals, Drift)>(store);
+        let (tree, drift, calibration) = match saved {
             Some((totals, drift)) => {
                 (Tree::read(space, totals, store), drift, CALIBRATION.read(store))
             }
@@ -94,8 +91,8 @@ impl SearchIndex {
             None => !tree.branches.is_empty() && churn(records) > drift.rebuilt_at,
         };
         let mut index = SearchIndex { tree, drift, calibration, generation: 0, hides_strays };
-        index.tree.has_gaps |= index.tree.totals.primaries < records.count();
-        if index.tree.has_gaps {
+        index.tree.has_gaps |= index.tree.totals.rows < records.count();
+        if index.tree.has_gaps || saved.is_some_and(|(totals, _)| totals != index.tree.totals) {
             index.finish(records, store)?;
         }
         Ok(index)
@@ -217,7 +214,7 @@ impl SearchIndex {
     /// What a search needs.
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rule = self.calibrated(records).map_or(StopRule::USUAL, |it| it.rule);
-        let rows = self.tree.totals.primaries;
+        let rows = self.tree.totals.rows;
         Part { records, branches: &self.tree.branches, rows, rule: rule.among(rows) }
     }
 }
@@ -242,37 +239,12 @@ mod tests {
 
     use cellsync_codec::Metric;
     use cellsync_host::MemoryDisk;
-    use rand::{RngExt, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
 
     use super::*;
     use crate::{Index, Original};
 
     #[test]
-    fn a_rebuild_makes_second_copies() {
-        let space = Space::new(64, Metric::L2, 1).unwrap();
-        let mut index = Index::open(MemoryDisk::new(1), Path::new("/index"), space).unwrap();
-        let mut random = ChaCha8Rng::seed_from_u64(1);
-        let original = |number: u32| Original {
-            id: number.to_string(),
-            payload: String::new(),
-            point: (0..64).map(|_| random.random()).collect(),
-            terms: Default::default(),
-        };
-        let mut change = index.begin();
-        change.upsert_originals(&Vec::from_iter((0..3000).map(original)), &|_| None).unwrap();
-        change.commit(&[]).unwrap();
-        while index.is_busy() {
-            index.maintain().unwrap();
-        }
-        let tree = index.snapshot().search_index.tree;
-        let lists = tree.leaves().flat_map(|leaf| leaf.lists(64));
-        let copies: usize = lists.map(|list| list.rows.len()).sum();
-        assert!(copies > 3100, "{copies}");
-    }
-
-    #[test]
-    fn leaves_of_format_8_are_read_and_todays_are_unknown_to_release_0_2_0() {
+    fn leaves_of_format_8_are_read_and_todays_are_unknown_to_release_0_4_0() {
         let space = Space::new(64, Metric::L2, 1).unwrap();
         let mut index = Index::open(MemoryDisk::new(1), Path::new("/index"), space).unwrap();
         let change = index.begin();
@@ -280,7 +252,7 @@ mod tests {
         release_0_2_0.write(&(), change.store).unwrap();
         assert_eq!(LEAVES.read(change.store), Some(()));
         LEAVES.write(&(), change.store).unwrap();
-        assert_eq!(release_0_2_0.read::<()>(change.store), None);
+        assert_eq!(Saved { format: 9, ..LEAVES }.read::<()>(change.store), None);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod real;
 mod reserve;
 mod simulated;
 mod team;
+mod teams;
 
 use std::fmt::Debug;
 use std::sync::Arc;
@@ -30,7 +31,8 @@ pub use real::{
     RealDisk, WholeFile, lower_priority, offload, release, return_freed_memory, trim_heap,
 };
 pub use reserve::ReserveFile;
-pub use team::{Standby, Team};
+pub use team::Standby;
+pub use teams::Teams;
 /// A moment on the steady clock, which a simulator can move.
 pub use tokio::time::Instant;
 

@@ -12,8 +12,8 @@
 #![allow(clippy::disallowed_methods, reason = "no result depends on which thread did what")]
 
 use std::cell::Cell;
-use std::marker::PhantomData;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::rc::Rc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock, PoisonError, RwLock, RwLockWriteGuard};
@@ -37,14 +37,10 @@ const NO_CALLER: usize = 0;
 type Job = &'static (dyn Fn(usize) + Sync);
 type Errand = Box<dyn FnOnce() + Send>;
 
-thread_local! {
-    /// How many [`Standby`]s this thread has.
-    static STANDBYS: Cell<usize> = const { Cell::new(0) };
-}
-
 /// A number that no other living thread has.
 fn this_thread() -> usize {
-    STANDBYS.with(|count| std::ptr::from_ref(count).addr())
+    thread_local!(static MARK: Cell<u8> = const { Cell::new(0) });
+    MARK.with(|mark| std::ptr::from_ref(mark).addr())
 }
 
 #[derive(Default)]
@@ -56,6 +52,7 @@ struct Shared {
     /// Counts the standbys, jobs and errands.
     calls: AtomicU64,
     seats: Vec<Seat>,
+    has_ended: AtomicBool,
 }
 
 /// Where one caller at a time posts a job.
@@ -97,9 +94,10 @@ impl Seat {
     }
 }
 
-/// Its threads last as long as the process.
-pub struct Team {
+/// Its threads end when it is dropped.
+pub(crate) struct Team {
     shared: Arc<Shared>,
+    helpers: Vec<Thread>,
 }
 
 impl Team {
@@ -112,49 +110,70 @@ impl Team {
         };
         let shared =
             Arc::new(Shared { seats: (0..threads).map(seat).collect(), ..Shared::default() });
-        for seat in 0..threads {
+        let start = |seat| {
             let (shared, builder) = (shared.clone(), thread::Builder::new().name(name.into()));
-            _ = builder.spawn(move || shared.help(seat));
-        }
-        Team { shared }
+            Some(builder.spawn(move || shared.help(seat)).ok()?.thread().clone())
+        };
+        let helpers = (0..threads).filter_map(start).collect();
+        Team { shared, helpers }
+    }
+
+    /// Sends each helper back to its own cores.
+    pub fn seat_helpers(&self) {
+        self.shared.seats.iter().for_each(|seat| seat.send_helper_to(&seat.cores));
+    }
+}
+
+impl Drop for Team {
+    fn drop(&mut self) {
+        self.shared.has_ended.store(true, Relaxed);
+        self.shared.calls.fetch_add(1, Release);
+        self.helpers.iter().for_each(Thread::unpark);
+    }
+}
+
+/// One thread's use of a team. It gives up its seat when it is dropped.
+pub(crate) struct Call(Arc<Team>);
+
+impl Call {
+    pub fn new(team: Arc<Team>) -> Rc<Call> {
+        Rc::new(Call(team))
     }
 
     /// Wakes the helpers, for jobs that are about to come from this thread.
-    pub fn stand_by(&self) -> Standby<'_> {
-        STANDBYS.set(STANDBYS.get() + 1);
-        self.shared.call();
+    pub fn stand_by(self: Rc<Call>) -> Standby {
+        self.0.shared.call();
         // A wake-up costs tens of microseconds, so the first helper wakes the others.
-        self.shared.free_helpers().take(1).for_each(Thread::unpark);
-        Standby { shared: &self.shared, stays_on_its_thread: PhantomData }
+        self.0.shared.free_helpers().take(1).for_each(Thread::unpark);
+        Standby(self)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.shared.leave_seat();
     }
 }
 
 /// Keeps a team's helpers awake between jobs. They sleep as soon as the last one is dropped.
 #[must_use]
-pub struct Standby<'a> {
-    shared: &'a Shared,
-    stays_on_its_thread: PhantomData<*const ()>,
-}
+pub struct Standby(Rc<Call>);
 
-impl Drop for Standby<'_> {
-    fn drop(&mut self) {
-        if STANDBYS.replace(STANDBYS.get() - 1) == 1 {
-            self.shared.leave_seat();
-        }
+impl Standby {
+    fn shared(&self) -> &Shared {
+        &self.0.0.shared
     }
-}
 
-impl Standby<'_> {
     /// How many threads may run a job, with the caller's.
     pub fn threads(&self) -> usize {
-        self.shared.seats.len()
+        self.shared().seats.len()
     }
 
     /// Runs `job` on this thread, and on each helper that is ready before it has ended here. It is
     /// given the number of the thread's seat.
     #[allow(unsafe_code)]
     pub fn run(&self, job: &(dyn Fn(usize) + Sync)) {
-        let shared = self.shared;
+        let shared = self.shared();
         let claim = |slot: usize| Some((slot, shared.slots[slot].claim.try_lock()?));
         let Some((slot, _claim)) = (0..SLOTS).find_map(claim) else {
             return job(shared.take_seat());
@@ -173,17 +192,17 @@ impl Standby<'_> {
     /// Leaves an `errand` to the next helper that is awake. If the last one is still waiting, this
     /// thread does the new one itself.
     pub fn delegate(&self, errand: impl FnOnce() + Send + 'static) {
-        match self.shared.errand.try_lock().filter(|waiting| waiting.is_none()) {
+        match self.shared().errand.try_lock().filter(|waiting| waiting.is_none()) {
             Some(mut waiting) => *waiting = Some(Box::new(errand)),
             None => errand(),
         }
-        self.shared.has_errand.store(true, Release);
-        self.shared.call();
+        self.shared().has_errand.store(true, Release);
+        self.shared().call();
     }
 
     /// Lets the helpers sleep until this thread's next job, whatever other standbys it has.
     pub fn dismiss(self) {
-        self.shared.leave_seat();
+        self.shared().leave_seat();
     }
 }
 
@@ -267,6 +286,9 @@ impl Shared {
         let mut seen = [0; SLOTS];
         loop {
             let calls = self.calls.load(Acquire);
+            if self.has_ended.load(Relaxed) {
+                return;
+            }
             if self.is_wanted(seat) {
                 self.run_errand();
                 for (slot, seen) in seen.iter_mut().enumerate() {
@@ -351,10 +373,24 @@ mod tests {
 
     use super::*;
 
+    fn team_of(threads: usize) -> Arc<Team> {
+        Arc::new(Team::new("test", threads))
+    }
+
+    #[test]
+    fn the_helpers_of_a_dropped_team_end() {
+        let team = team_of(4);
+        let shared = Arc::downgrade(&team.shared);
+        Call::new(team).stand_by().run(&|_| thread::yield_now());
+        while shared.strong_count() > 0 {
+            thread::yield_now();
+        }
+    }
+
     #[test]
     fn a_helper_that_stops_in_a_job_is_waited_for_and_gets_its_own_cores_back() {
-        let (team, caller) = (Team::new("test", 2), thread::current().id());
-        let (standby, shared) = (team.stand_by(), team.shared.clone());
+        let (team, caller) = (team_of(2), thread::current().id());
+        let (standby, shared) = (Call::new(team.clone()).stand_by(), team.shared.clone());
         let [running, ended, strays] = [0; 3].map(AtomicUsize::new);
         for round in 0..40 {
             standby.run(&|seat| {
@@ -377,11 +413,11 @@ mod tests {
 
     #[test]
     fn a_job_has_ended_on_every_thread_when_run_returns() {
-        run_counted_jobs(&Team::new("test", 4));
+        run_counted_jobs(&team_of(4));
     }
 
-    fn run_counted_jobs(team: &Team) {
-        let standby = team.stand_by();
+    fn run_counted_jobs(team: &Arc<Team>) {
+        let standby = Call::new(team.clone()).stand_by();
         for tasks in (0..2000).map(|round| round % 50) {
             let (next, done) = (AtomicUsize::new(0), AtomicUsize::new(0));
             standby.run(&|_| {
@@ -396,7 +432,7 @@ mod tests {
 
     #[test]
     fn jobs_of_more_callers_than_slots_each_end_before_their_own_run_returns() {
-        let team = Team::new("test", 4);
+        let team = team_of(4);
         thread::scope(|scope| {
             for _ in 0..=SLOTS {
                 scope.spawn(|| run_counted_jobs(&team));
@@ -406,8 +442,8 @@ mod tests {
 
     #[test]
     fn each_errand_is_done_once() {
-        let (team, done) = (Team::new("test", 2), Arc::new(AtomicUsize::new(0)));
-        let standby = team.stand_by();
+        let (team, done) = (team_of(2), Arc::new(AtomicUsize::new(0)));
+        let standby = Call::new(team.clone()).stand_by();
         for done in std::iter::repeat_n(done.clone(), 1000) {
             standby.delegate(move || _ = done.fetch_add(1, Ordering::SeqCst));
             standby.run(&|_| thread::yield_now());

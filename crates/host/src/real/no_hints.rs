@@ -27,6 +27,10 @@ pub fn allowed_cores() -> Vec<usize> {
     Vec::new()
 }
 
+pub fn priority() -> [i32; 2] {
+    [0; 2]
+}
+
 pub struct SystemThread;
 
 impl SystemThread {

@@ -1,9 +1,8 @@
 //! Sharing a long search among the cores. The result doesn't depend on who did which job.
 
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use cellsync_host::{Standby, Team};
+use cellsync_host::{Standby, Teams};
 use parking_lot::{Mutex, MutexGuard};
 
 /// A tablet has four cores, and more would only wait for memory.
@@ -14,23 +13,20 @@ const MOST_THREADS: usize = 4;
 pub(super) const SHARES: usize = 12;
 
 /// The searches' own threads, so that they never queue behind upkeep. They start with the first long one.
-static TEAM: LazyLock<Option<Team>> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().ok()?.get().min(MOST_THREADS);
-    (threads > 1).then(|| Team::new("cellsync-search", threads))
-});
+static TEAMS: Teams = Teams::new("cellsync-search", MOST_THREADS);
 
 /// Has the helpers ready for a search that may turn out to be long, until the result is dropped. A thread
 /// of a pool gets none, since it is one of many that are busy.
-pub(super) fn stand_by() -> Option<Standby<'static>> {
+pub(super) fn stand_by() -> Option<Standby> {
     let is_pooled = rayon::current_thread_index().is_some();
-    (!is_pooled).then(|| TEAM.as_ref())?.map(Team::stand_by)
+    (!is_pooled).then(|| TEAMS.stand_by())?
 }
 
 /// Whoever does one search's work: at first, its own thread alone.
 #[derive(Default)]
 pub(crate) struct Workers {
     is_shared: bool,
-    team: Option<Standby<'static>>,
+    team: Option<Standby>,
 }
 
 impl Workers {

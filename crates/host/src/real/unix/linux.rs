@@ -112,13 +112,20 @@ pub fn lower_priority() {
     }
 }
 
+/// This thread's scheduling policy and its niceness.
+#[allow(unsafe_code)]
+pub fn priority() -> [i32; 2] {
+    // SAFETY: the calls take no memory, and change nothing.
+    unsafe { [libc::sched_getscheduler(0), libc::getpriority(libc::PRIO_PROCESS, 0)] }
+}
+
 /// The cores that this thread may run on.
 pub fn allowed_cores() -> Vec<usize> {
     let allowed = sched_getaffinity(None).unwrap_or_default();
     (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
-/// A thread that lasts as long as the process, as the system knows it.
+/// A thread, as the system knows it. It must not be used once the thread has ended.
 pub struct SystemThread(Pid);
 
 impl SystemThread {

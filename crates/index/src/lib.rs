@@ -10,6 +10,7 @@ mod error;
 mod filter;
 mod leaves;
 mod originals;
+mod planes;
 mod query;
 mod raw_json;
 mod records;

@@ -38,12 +38,16 @@ pub struct Index {
     too_few_for_rebuild: u64,
     /// Whether blobs may have been written or mapped since the last [`early_checks`].
     has_unchecked_blobs: bool,
+    disk: Arc<dyn Disk>,
+    /// How many times since the last change deriving planes has met damage.
+    failed_derivations: usize,
 }
 
 /// A kind of upkeep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Task {
     Repair,
+    DerivePlanes,
     Warm,
     ReviewCache,
     Compact,
@@ -58,7 +62,7 @@ enum Task {
 impl Index {
     /// Opens the last commit, or creates an empty index.
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Index> {
-        let mut store = BlobStore::open(disk, dir)?;
+        let mut store = BlobStore::open(disk.clone(), dir)?;
         let (records, is_intact) = Records::load(&space, &store)?;
         let mut draft = Draft::new(records);
         if !is_intact || store.missing().iter().any(|id| !id.is_of_leaves()) {
@@ -78,6 +82,8 @@ impl Index {
             owners_room: None,
             too_few_for_rebuild: 0,
             has_unchecked_blobs: true,
+            disk,
+            failed_derivations: 0,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
         // Otherwise a failed page that cost no record leaves answers incomplete until upkeep runs.
@@ -98,6 +104,7 @@ impl Index {
     /// Starts a change. Dropping it without a commit undoes it.
     pub fn begin(&mut self) -> Transaction<'_> {
         self.room_needed.clear();
+        self.failed_derivations = 0;
         self.has_unchecked_blobs = true;
         self.give_up_refused_files();
         self.read_again();
@@ -174,6 +181,13 @@ impl Index {
         self.due_tasks().next().is_some()
     }
 
+    /// Damage that no repair mends would otherwise keep it trying for ever.
+    fn lacks_planes(&self) -> bool {
+        self.failed_derivations < TRIES_OF_A_CHANGE
+            && !self.last.is_damaged()
+            && self.last.search_index.lacks_planes(&*self.disk)
+    }
+
     /// What is due, the most urgent first.
     fn due_tasks(&self) -> impl Iterator<Item = Task> + use<> {
         let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
@@ -184,6 +198,7 @@ impl Index {
         let may_rebuild = || self.has_room_for_rebuild();
         let tasks = [
             (Task::Repair, records.is_damaged()),
+            (Task::DerivePlanes, self.lacks_planes()),
             (Task::Warm, store.is_cold()),
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
@@ -246,11 +261,17 @@ impl Index {
             _ => task,
         };
         // A repair that leaves damage would otherwise take turns with the checks for ever.
-        self.has_unchecked_blobs |= !matches!(task, Task::Repair | Task::Warm | Task::ReviewCache);
+        self.has_unchecked_blobs |=
+            !matches!(task, Task::Repair | Task::DerivePlanes | Task::Warm | Task::ReviewCache);
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, .. } = &mut change;
         match task {
             Task::Repair => change.repair()?,
+            Task::DerivePlanes => {
+                drop(change);
+                self.derive_planes();
+                return Ok(());
+            }
             Task::Warm => {
                 store.warm();
                 return Ok(());
@@ -291,6 +312,16 @@ impl Index {
             }
         }
         change.commit_upkeep()
+    }
+
+    /// Nothing of them is stored, so they need no commit.
+    fn derive_planes(&mut self) {
+        let Snapshot { records, search_index, .. } = &mut self.last;
+        let has_grown = search_index.derive_planes(records, &*self.disk);
+        self.failed_derivations += usize::from(records.is_damaged());
+        if has_grown {
+            self.store.review_cache(false);
+        }
     }
 
     /// Takes a step. A job that fails, or whose commit does, starts again.

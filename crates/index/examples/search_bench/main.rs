@@ -130,7 +130,12 @@ fn main() -> Result<()> {
                 Run { parts: &[&snapshot], queries: &queries, k, filter, pause, counts_pages };
             for _ in 0..options.passes {
                 let outcome = run.measure(&corpus, &kth)?;
-                println!("{name:15} {outcome}, p99 query {}", outcome.p99_query());
+                print!("{name:15} {outcome}, p99 query {}", outcome.p99_query());
+                if cut.is_none() && options.query.is_none() {
+                    let (_, best) = read_kind(&corpus, &folder, kind, 1)?;
+                    print!(", best hit found {:.4}", outcome.best_found(&best));
+                }
+                println!();
                 println!("{:15} {}", "", outcome.traffic());
             }
         }

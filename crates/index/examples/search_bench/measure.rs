@@ -24,6 +24,8 @@ pub struct Run<'a> {
 
 pub struct Outcome {
     recall: f64,
+    /// The exact distance of the nearest hit of each query that was checked.
+    nearest: Vec<f32>,
     times: Vec<Duration>,
     work: Vec<Work>,
     /// Pages read from the disk by each query. Neighbouring ones make a single request.
@@ -46,17 +48,26 @@ impl<'a> Run<'a> {
                 pages.push(pages_read()? - before);
             }
         }
-        let mut right = 0;
+        let (mut right, mut nearest) = (0, Vec::new());
         for ((found, vector), kth) in answers.iter().zip(self.queries).zip(kth) {
             let query = corpus.project(vector)?;
+            let mut least = f32::INFINITY;
             for hit in &found.hits {
                 let point = corpus.project(corpus.vector(hit.record.id.parse()?))?;
-                right +=
-                    usize::from(corpus.space.distance(&query, &point) <= kth + 1e-6 * kth.abs());
+                let distance = corpus.space.distance(&query, &point);
+                right += usize::from(is_within(distance, *kth));
+                least = least.min(distance);
             }
+            nearest.push(least);
         }
         let recall = right as f64 / (self.k * kth.len()) as f64;
-        Ok(Outcome { recall, times, pages, work: answers.iter().map(|found| found.work).collect() })
+        Ok(Outcome {
+            recall,
+            nearest,
+            times,
+            pages,
+            work: answers.iter().map(|found| found.work).collect(),
+        })
     }
 
     /// `tools/model_arm` looks for this function in a trace.
@@ -67,7 +78,18 @@ impl<'a> Run<'a> {
     }
 }
 
+fn is_within(distance: f32, limit: f32) -> bool {
+    distance <= limit + 1e-6 * limit.abs()
+}
+
 impl Outcome {
+    /// The share of the queries that found their true best hit, given its distance.
+    pub fn best_found(&self, best: &[f32]) -> f64 {
+        let found =
+            self.nearest.iter().zip(best).filter(|(found, best)| is_within(**found, **best));
+        found.count() as f64 / best.len() as f64
+    }
+
     /// The kilobytes that the queries read, in all and by stage.
     pub fn traffic(&self) -> String {
         let kilobytes = |bytes: &dyn Fn(&Work) -> usize| {

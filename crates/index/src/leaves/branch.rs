@@ -24,6 +24,7 @@ use super::centroid::{Centroid, Encoder, Shape, aligned};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
+use crate::planes::Cover;
 use crate::records::{Records, Row};
 
 /// The records that are nearest to one centroid.
@@ -93,8 +94,12 @@ impl Leaf {
 
     #[inline]
     pub fn is_intact(&self, trust: Trust) -> bool {
-        let mut blobs = self.blobs.iter().zip(&self.checks);
-        blobs.all(|(blob, check)| blob.is_empty() || check.passes(blob, trust))
+        self.is_list_intact(Leaf::BASE, trust) && self.is_list_intact(Leaf::DELTA, trust)
+    }
+
+    #[inline]
+    pub fn is_list_intact(&self, which: usize, trust: Trust) -> bool {
+        self.blobs[which].is_empty() || self.checks[which].passes(&self.blobs[which], trust)
     }
 
     #[inline]
@@ -138,6 +143,8 @@ pub(crate) struct Branch {
     pub loose: Vec<u32>,
     /// By rising number.
     pub leaves: Vec<Leaf>,
+    /// Its planes. With them, its leaves' centroids are checked copies on the heap.
+    pub cover: Option<Cover>,
 }
 
 impl Branch {
@@ -192,7 +199,18 @@ impl Branch {
         let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
         let loose = loose.map(|(position, _)| position).collect();
         let (blob, check) = (blob.clone(), Check::of(blob));
-        Some(Branch { centroid, number, blob, check, by_distance, by_product, loose, leaves })
+        let cover = None;
+        Some(Branch {
+            centroid,
+            number,
+            blob,
+            check,
+            by_distance,
+            by_product,
+            loose,
+            leaves,
+            cover,
+        })
     }
 
     /// A branch for routing to `leaves`, which is kept in memory alone.
@@ -212,6 +230,21 @@ impl Branch {
         };
         let complete = branch.leaves.len() == leaves.len();
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
+    }
+
+    /// Takes any planes that were made for it or for its forerunner, unless it is damaged.
+    pub fn covered(mut self, cover: Option<Cover>) -> Branch {
+        let Some(mut cover) = cover else { return self };
+        let coordinates = self.leaves.iter().map(|leaf| &leaf.centroid.coordinates[..]);
+        let mut copy = aligned(&Vec::from_iter(coordinates).concat());
+        if self.is_intact(Trust::NONE) {
+            for Leaf { centroid, .. } in &mut self.leaves {
+                centroid.coordinates = copy.split_to(centroid.coordinates.len());
+            }
+            cover.review(&self.leaves);
+            self.cover = Some(cover);
+        }
+        self
     }
 
     /// Whether its own blob is still as it was read.

@@ -39,6 +39,14 @@ pub(crate) struct CodeTerms {
 }
 
 impl CodeTerms {
+    pub const NONE: CodeTerms = CodeTerms { offset: 0.0, along: 0.0, error: 0.0 };
+
+    /// The part of a code's estimate that doesn't depend on its signs.
+    #[inline]
+    pub fn known(&self, add: f32) -> f32 {
+        self.offset + self.along * add
+    }
+
     /// The terms for bounds that lie under the estimates by `margin` times each code's scale.
     #[inline]
     pub fn bounds(&self, margin: f32, limit: f32) -> Terms {
@@ -71,6 +79,11 @@ impl PreparedQuery {
     }
 
     #[inline]
+    pub fn point(&self) -> &[f32] {
+        &self.point
+    }
+
+    #[inline]
     pub fn metric(&self) -> Metric {
         self.metric
     }
@@ -93,7 +106,14 @@ impl PreparedQuery {
         }
     }
 
-    /// The same with no rounding of the point. The codes of the records next to a centroid claim
+    /// Three standard errors of that distance, which come from rounding the point.
+    #[inline]
+    pub fn likely_rounding(&self, shape: &Shape) -> f32 {
+        let times = if self.metric == Metric::Dot { 3.0 } else { 6.0 };
+        if shape.is_tight() { 0.0 } else { times * self.step * (shape.square / 12.0).sqrt() }
+    }
+
+    /// The distance with no rounding of the point. The codes of the records next to a centroid claim
     /// smaller errors than that rounding makes.
     #[inline]
     pub fn exact_distance(&self, centroid: &Centroid, scratch: &mut [f32]) -> f32 {

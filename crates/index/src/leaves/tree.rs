@@ -12,6 +12,7 @@ use super::points::{Points, divide};
 use super::posting_list::PostingList;
 use super::route::LeafPosition;
 use crate::blob_store::{Blob, BlobId, BlobStore};
+use crate::planes::Cover;
 use crate::{Error, Result};
 
 /// The kind of a branch's blob. Leaves and branches are numbered from one counter.
@@ -127,8 +128,17 @@ impl Tree {
     }
 
     fn leaf_mut(&mut self, position: LeafPosition) -> &mut Leaf {
-        let branch = &mut Arc::make_mut(&mut self.branches)[position.branch as usize];
-        &mut Arc::make_mut(branch).leaves[position.leaf as usize]
+        &mut self.branch_mut(position.branch).leaves[position.leaf as usize]
+    }
+
+    fn branch_mut(&mut self, at: u32) -> &mut Branch {
+        Arc::make_mut(&mut Arc::make_mut(&mut self.branches)[at as usize])
+    }
+
+    /// See [`Branch::covered`].
+    pub fn cover(&mut self, at: usize, cover: Option<Cover>) {
+        let branch = &mut Arc::make_mut(&mut self.branches)[at];
+        *branch = Arc::new(Branch::clone(branch).covered(cover));
     }
 
     pub fn take_number(&mut self) -> u32 {
@@ -168,7 +178,9 @@ impl Tree {
             Some(store.put_blob(id, blob)?)
         };
         let old = self.leaf(position).blobs[which].clone();
-        self.leaf_mut(position).set(which, stored);
+        let Branch { leaves, cover, .. } = self.branch_mut(position.branch);
+        leaves[position.leaf as usize].set(which, stored);
+        cover.iter_mut().for_each(|cover| cover.note_put(leaves, position.leaf as usize, which));
         let rows = |blob| PostingList::new(blob, self.space.width()).rows.len();
         self.totals.rows = (self.totals.rows + rows(blob)).saturating_sub(rows(&old));
         self.totals.bytes = (self.totals.bytes + blob.len()).saturating_sub(old.len());
@@ -197,9 +209,12 @@ impl Tree {
         let mut leaves: Vec<Leaf> = kept.map(|position| self.leaf(position).clone()).collect();
         self.count_in(&fresh);
         leaves.extend(fresh);
-        Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
+        let old = Arc::make_mut(&mut self.branches).swap_remove(branch as usize);
         store.remove(id);
-        self.write_branch(&leaves, store)
+        let first_new = self.branches.len();
+        self.write_branch(&leaves, store)?;
+        (first_new..self.branches.len()).for_each(|at| self.cover(at, old.cover.clone()));
+        Ok(())
     }
 
     /// [`Tree::add`], in one branch unless they are too many.
@@ -266,6 +281,7 @@ impl Tree {
                 // If the copy is damaged, the old bytes serve until the scrub finds it.
                 let read = |bytes| Branch::read_for(&self.space, bytes, &branch.leaves);
                 if let Some(moved) = blob.checked().and_then(read) {
+                    let moved = moved.covered(branch.cover.clone());
                     Arc::make_mut(&mut self.branches)[at as usize] = Arc::new(moved);
                 }
                 return;

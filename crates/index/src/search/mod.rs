@@ -2,8 +2,8 @@
 //!
 //! A search `scan`s each snapshot's one-bit codes in rounds, the nearest leaves first, until the
 //! `stop` rule ends it. Each code gives an estimate and a lower bound, and the rows whose
-//! bounds could beat the worst hit are `rerank`ed by their full codes. An answer depends only on the
-//! snapshots and the query.
+//! bounds could beat the worst hit are `rerank`ed by their full codes. Where a branch has planes, a
+//! `sieve` first drops most rows by a few of their signs. An answer depends only on the snapshots and the query.
 
 mod blocks;
 mod calibrate;
@@ -11,11 +11,14 @@ mod hits;
 mod lookahead;
 mod matches;
 mod primaries;
+mod reach;
 mod rerank;
 mod scan;
 mod scope;
 mod score;
 mod searcher;
+mod sieve;
+mod sift;
 mod stop;
 mod traffic;
 mod unscanned;
@@ -64,7 +67,7 @@ pub struct Hit<'a> {
 pub struct Work {
     /// Leaves visited.
     pub leaves: u32,
-    /// One-bit codes scanned in them.
+    /// One-bit codes that were read whole.
     pub scanned: u32,
     /// Full codes scored.
     pub rescored: u32,

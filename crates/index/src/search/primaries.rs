@@ -10,8 +10,9 @@ use super::blocks::{self, Harvest, OpenList};
 use super::lookahead::Lookahead;
 use super::scope::Scope;
 use super::traffic::Stage;
+use super::unscanned::Portion;
 use crate::filter::Selection;
-use crate::leaves::{Leaf, LeafPosition};
+use crate::leaves::Leaf;
 
 /// How many leaves lie between the one whose rows are tested and the one whose rows are fetched.
 const LEAVES_AHEAD: usize = 1;
@@ -39,23 +40,30 @@ pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
     matches <= FEW_MATCHES || is_affordable && matches <= rows / SPARSE_ONE_IN
 }
 
-/// Whether scoring all of a `part`'s `matches` is quicker than scanning this `share` of its leaves.
-pub(super) fn is_scoring_quicker(part: &Part<'_>, matches: &Selection, share: f32) -> bool {
+/// Whether scoring all of a `part`'s `matches` is quicker than scanning this `share` of its leaves,
+/// and testing planes for as long as it takes to scan `sifted` rows.
+pub(super) fn is_scoring_quicker(
+    part: &Part<'_>,
+    matches: &Selection,
+    share: f32,
+    sifted: f32,
+) -> bool {
     let passing = (matches.at_most() as f32 / part.rows as f32).min(1.0);
     // Blocks that have no match are often passed over.
     let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
-    passing * MATCH_COST < share * cost && part.records.are_codes_in_memory()
+    passing * MATCH_COST < share * cost + sifted / part.rows as f32
+        && part.records.are_codes_in_memory()
 }
 
 /// Scans the selected rows in some leaves.
-pub(super) fn scan(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
+pub(super) fn scan(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &mut Harvest) {
     for some in leaves.chunks(CHECKED_TOGETHER) {
         scan_unchecked(scope, some, limit, harvest);
         scope.check(some);
     }
 }
 
-fn scan_unchecked(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harvest: &mut Harvest) {
+fn scan_unchecked(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &mut Harvest) {
     let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
     let matching = matching_lists(scope, leaves, &mut lanes);
     let mut scratch = vec![0.0; query.width()];
@@ -77,21 +85,20 @@ fn scan_unchecked(scope: &Scope<'_>, leaves: &[LeafPosition], limit: f32, harves
 /// to which this appends a word for each of its blocks, with a bit for each such row.
 fn matching_lists<'a>(
     scope: &Scope<'a>,
-    leaves: &[LeafPosition],
+    leaves: &[Portion],
     lanes: &mut Vec<u16>,
 ) -> Vec<(&'a Leaf, usize, Range<usize>)> {
     let (mut matching, mut row_bytes) = (Vec::with_capacity(2 * leaves.len()), 0);
-    let lists = |leaf: &'a Leaf| {
-        let present =
-            [Leaf::BASE, Leaf::DELTA].into_iter().filter(|&at| !leaf.blobs[at].is_empty());
+    let lists = |(leaf, portion): (&'a Leaf, Portion)| {
+        let present = portion.lists().filter(|&at| !leaf.blobs[at].is_empty());
         present.map(|which| (which, leaf.list(which, scope.query.width())))
     };
     let mut leaves = Lookahead::new(scope.leaves(leaves), |_| ());
-    while let Some(leaf) = leaves.next() {
-        if let Some(later) = leaves.peek(LEAVES_AHEAD).filter(|_| scope.selection.is_some()) {
+    while let Some((leaf, portion)) = leaves.next() {
+        if let Some(&later) = leaves.peek(LEAVES_AHEAD).filter(|_| scope.selection.is_some()) {
             lists(later).for_each(|(_, list)| prefetch(list.rows));
         }
-        for (which, list) in lists(leaf) {
+        for (which, list) in lists((leaf, portion)) {
             let (start, rows) = (lanes.len(), list.rows);
             row_bytes += scope.selection.map_or(0, |_| size_of_val(rows));
             lanes.extend(rows.chunks(LANES).map(|rows| match scope.selection {

@@ -7,14 +7,18 @@ use cellsync_host::Paging;
 
 use super::blocks::Harvest;
 use super::scope::Scope;
-use super::unscanned::Unscanned;
+use super::sieve::{Plan, Sieve};
+use super::sift::Scratch;
+use super::unscanned::{Portion, Unscanned};
 use super::workers::{SHARES, Workers};
 use super::{Part, primaries};
 use crate::filter::Selection;
-use crate::leaves::LeafPosition;
 
 /// How many leaves are asked of the disk together.
 const BATCH_LEAVES: usize = 64;
+
+/// How many lines of planes in a row go to one share.
+const BATCH_LINES: usize = 64;
 
 /// The first round has no limit, so each of its rows is a candidate. It takes one leaf, and each later
 /// round this many times as many as all before it.
@@ -31,6 +35,7 @@ pub(super) fn is_shared(part: &Part<'_>) -> bool {
 struct Shard {
     harvest: Harvest,
     paging: Paging,
+    scratch: Scratch,
 }
 
 /// They are kept from one search to the next, with what they have learnt of the disk.
@@ -41,7 +46,7 @@ impl Shards {
     fn scan(
         &mut self,
         scope: &Scope<'_>,
-        leaves: &[LeafPosition],
+        leaves: &[Portion],
         limit: f32,
         workers: &mut Workers,
         harvest: &mut Harvest,
@@ -49,9 +54,27 @@ impl Shards {
         let used = leaves.len().clamp(1, workers.shares());
         let batch_len = leaves.len().div_ceil(used * leaves.len().div_ceil(used * BATCH_LEAVES));
         let shards = &mut self.0[..used];
-        workers.run(shards, |number, Shard { harvest, paging }| {
+        workers.run(shards, |number, Shard { harvest, paging, .. }| {
             for batch in leaves.chunks(batch_len).skip(number).step_by(used) {
                 scope.read_leaves(paging, batch, || primaries::scan(scope, batch, limit, harvest));
+            }
+        });
+        shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
+    }
+
+    fn sift(
+        &mut self,
+        (scope, sieve): (&Scope<'_>, &Sieve<'_>),
+        Plan { lines, sifting, .. }: &Plan,
+        workers: &mut Workers,
+        harvest: &mut Harvest,
+    ) {
+        let used = lines.len().clamp(1, workers.shares());
+        let batch_len = lines.len().div_ceil(used * lines.len().div_ceil(used * BATCH_LINES));
+        let shards = &mut self.0[..used];
+        workers.run(shards, |number, Shard { harvest, scratch, .. }| {
+            for batch in lines.chunks(batch_len).skip(number).step_by(used) {
+                sifting.sift(scope, sieve, batch, scratch, harvest);
             }
         });
         shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
@@ -70,16 +93,24 @@ pub(super) enum Round<'a> {
 /// One part's share of a search.
 pub(super) struct Scan<'a> {
     pub scope: Scope<'a>,
-    /// How many leaves it has scanned.
-    pub leaves: usize,
+    /// How many leaves it has scanned by blocks, and how many rounds it has had.
+    leaves: usize,
+    rounds: usize,
     unscanned: Unscanned,
+    sieve: Sieve<'a>,
 }
 
 impl<'a> Scan<'a> {
     /// Measures the leaves.
     pub fn start(scope: Scope<'a>, workers: &mut Workers) -> Scan<'a> {
-        let unscanned = Unscanned::measure(&scope, workers);
-        Scan { scope, leaves: 0, unscanned }
+        let (sieve, lacking) = Sieve::measure(&scope, workers);
+        let unscanned = Unscanned::measure(&scope, &lacking, workers);
+        Scan { scope, leaves: 0, rounds: 0, unscanned, sieve }
+    }
+
+    /// How many leaves it has visited.
+    pub fn leaves(&self) -> usize {
+        self.leaves + self.sieve.leaves
     }
 
     /// Scans one round for the rows that may be within `limit`, the distance of the worst hit so far.
@@ -93,19 +124,36 @@ impl<'a> Scan<'a> {
         if self.scope.part.rule.skips_leaves {
             self.unscanned.rule_out(limit);
         }
-        if self.unscanned.is_empty() {
+        if self.unscanned.is_empty() && self.sieve.is_done() {
             return Round::Done;
         }
+        let Scan { scope, unscanned, sieve, .. } = self;
         // The first two rounds may give a limit that rules out most leaves.
-        if let Some(matches) = self.scope.selection.filter(|_| self.leaves > GROWTH)
-            && primaries::is_scoring_quicker(&self.scope.part, matches, self.unscanned.share())
+        if let Some(matches) = scope.selection.filter(|_| self.rounds >= 2)
+            && let sifted = sieve.rows_left(scope, limit)
+            && primaries::is_scoring_quicker(&scope.part, matches, unscanned.share(), sifted)
         {
-            self.unscanned = Unscanned::default();
+            unscanned.clear();
+            sieve.branches.clear();
             return Round::LeftMatches(matches);
         }
-        let nearest = self.unscanned.take_nearest((GROWTH * self.leaves).max(1));
-        self.leaves += nearest.len();
-        shards.scan(&self.scope, &nearest, limit, workers, harvest);
+        self.rounds += 1;
+        let mut leaves = Vec::new();
+        if !sieve.is_done() {
+            let plan = sieve.plan(scope, limit);
+            if !plan.lines.is_empty() {
+                shards.sift((scope, sieve), &plan, workers, harvest);
+            }
+            leaves = plan.untestable;
+        }
+        if !unscanned.is_empty() {
+            let nearest = unscanned.take_nearest((GROWTH * self.leaves).max(1));
+            self.leaves += nearest.len();
+            leaves.extend(nearest);
+        }
+        if !leaves.is_empty() {
+            shards.scan(scope, &leaves, limit, workers, harvest);
+        }
         Round::Scanned
     }
 }

@@ -8,9 +8,11 @@ use cellsync_kernels::prefetch;
 use super::Part;
 use super::lookahead::Lookahead;
 use super::traffic::{Stage, Traffic};
+use super::unscanned::Portion;
 use crate::blob_store::Trust;
 use crate::filter::Selection;
 use crate::leaves::{Leaf, LeafPosition, PreparedQuery};
+use crate::planes::Cover;
 
 /// What every thread of a search knows of one part.
 #[derive(Clone, Copy)]
@@ -38,6 +40,11 @@ impl<'a> Scope<'a> {
         position.of(self.part.branches)
     }
 
+    /// A branch's planes, unless it has none or the search is to do without.
+    pub fn cover(&self, branch: u32) -> Option<&'a Cover> {
+        self.part.branches[branch as usize].cover.as_ref().filter(|_| self.part.rule.skips_leaves)
+    }
+
     pub fn count_measured(&self, leaves: usize) {
         self.traffic.add(Stage::Measure, leaves * (size_of::<Leaf>() + self.query.width()));
     }
@@ -48,43 +55,38 @@ impl<'a> Scope<'a> {
         self.has_met_damage.store(true, Ordering::Relaxed);
     }
 
-    /// The leaves at some `positions`, each loaded well before its turn.
+    /// The leaves of some `portions`, each loaded well before its turn.
     #[inline]
-    pub fn leaves(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
-        Lookahead::new(self.at(positions), |&leaf| prefetch(std::slice::from_ref(leaf)))
+    pub fn leaves(&self, portions: &[Portion]) -> impl Iterator<Item = (&'a Leaf, Portion)> {
+        let leaves = portions.iter().map(|&portion| (self.leaf(portion.position), portion));
+        Lookahead::new(leaves, |&(leaf, _)| prefetch(std::slice::from_ref(leaf)))
     }
 
     /// Checks leaves that have just been read. That covers a page that went bad meanwhile, and finds
     /// them in the processor's cache.
-    pub fn check(&self, positions: &[LeafPosition]) {
-        if !self.at(positions).all(|leaf| leaf.is_intact(Trust::NONE)) {
+    pub fn check(&self, portions: &[Portion]) {
+        if !self.lists(portions).all(|(leaf, which)| leaf.is_list_intact(which, Trust::NONE)) {
             self.note_damage();
         }
     }
 
     /// Runs `work` on some leaves. If they are likely to be on the disk, it first asks for them all.
-    pub fn read_leaves(
-        &self,
-        paging: &mut Paging,
-        positions: &[LeafPosition],
-        work: impl FnOnce(),
-    ) {
-        self.part.watch(paging, positions.len(), |is_paging| {
+    pub fn read_leaves(&self, paging: &mut Paging, portions: &[Portion], work: impl FnOnce()) {
+        self.part.watch(paging, portions.len(), |is_paging| {
             if is_paging {
-                self.fetch(positions);
+                self.fetch(portions);
             }
             work();
         });
     }
 
     /// Asks the disk for some leaves.
-    pub fn fetch(&self, positions: &[LeafPosition]) {
-        let blobs = self.at(positions).flat_map(|leaf| &leaf.blobs);
-        fetch_all(blobs.map(|blob| &blob[..]), 0);
+    pub fn fetch(&self, portions: &[Portion]) {
+        fetch_all(self.lists(portions).map(|(leaf, which)| &leaf.blobs[which][..]), 0);
     }
 
     #[inline]
-    fn at(&self, positions: &[LeafPosition]) -> impl Iterator<Item = &'a Leaf> {
-        positions.iter().map(|&position| self.leaf(position))
+    fn lists(&self, portions: &[Portion]) -> impl Iterator<Item = (&'a Leaf, usize)> {
+        portions.iter().flat_map(|it| it.lists().map(|which| (self.leaf(it.position), which)))
     }
 }

@@ -115,7 +115,7 @@ impl Searcher {
                 }
             }
         }
-        let leaves: usize = scans.iter().map(|scan| scan.leaves).sum();
+        let leaves: usize = scans.iter().map(Scan::leaves).sum();
         let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
         let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
         reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);

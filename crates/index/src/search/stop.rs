@@ -1,8 +1,8 @@
 //! The stop rule: what a search of one index may leave out.
 //!
 //! A search passes over a leaf only if the leaf's radius proves that it holds no hit, and over a row
-//! only if the row's one-bit code puts it well behind the worst hit. Nothing that a search has met
-//! says what the other leaves hold: see journal/stopping-by-proof.md.
+//! only if the row's one-bit code, or enough of its signs, put it well behind the worst hit. Nothing
+//! that a search has met says what the other leaves hold: see journal/stopping-by-proof.md.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,12 +15,17 @@ const LOSSLESS_MARGIN: f32 = 5.0;
 /// The share of its hits that reranking may risk at the least effort.
 const USUAL_RISK: f32 = 0.006;
 
+/// The most chance that the planes drop a hit, at the least effort and at the next. With the usual
+/// margin's 0.8%, that makes under 2% for a hit that only just beats the next row.
+const USUAL_PLANE_RISK: f32 = 0.01;
+const CAREFUL_PLANE_RISK: f32 = 0.002;
+
 /// What calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
     /// How many standard errors a row's lower bound lies under its estimate.
     pub(super) margin: f32,
-    /// Whether it passes over the leaves that can hold no hit.
+    /// Whether it passes over the leaves that can hold no hit, and tests rows by their planes.
     pub(super) skips_leaves: bool,
 }
 
@@ -37,6 +42,11 @@ impl StopRule {
     /// The rule as it applies among so many `rows`.
     pub fn among(self, rows: usize) -> StopRule {
         if rows <= FEW_ROWS { StopRule { margin: LOSSLESS_MARGIN, ..self } } else { self }
+    }
+
+    /// The most chance that the planes may drop a hit with, if it uses them.
+    pub(super) fn plane_risk(&self) -> f32 {
+        if *self == StopRule::USUAL { USUAL_PLANE_RISK } else { CAREFUL_PLANE_RISK }
     }
 
     /// The share of its hits that reranking may risk, to score fewer rows than the margin admits.

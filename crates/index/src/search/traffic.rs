@@ -5,10 +5,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 /// What a search reads bytes for.
 #[derive(Clone, Copy, Debug)]
 pub enum Stage {
-    /// The leaves' centroids.
+    /// The leaves' centroids, and the bounds of their groups.
     Measure,
     /// The rows that are tested against a filter.
     Filter,
+    /// The bit planes.
+    Planes,
     /// The records' one-bit codes.
     Scan,
     /// Their full codes.
@@ -17,7 +19,8 @@ pub enum Stage {
 
 impl Stage {
     /// In the order of [`super::Work::bytes`].
-    pub const ALL: [Stage; 4] = [Stage::Measure, Stage::Filter, Stage::Scan, Stage::Rerank];
+    pub const ALL: [Stage; 5] =
+        [Stage::Measure, Stage::Filter, Stage::Planes, Stage::Scan, Stage::Rerank];
 }
 
 /// One search's bytes so far, by stage. Threads share it, so they add to it once for each batch.

@@ -1,10 +1,12 @@
-//! What makes search quick, all of which can be made again from the records: the leaves, and the
-//! stop rule that calibration chose for them.
+//! What makes search quick, all of which can be made again from the records: the leaves, their
+//! planes, and the stop rule that calibration chose for them.
 
 mod hint;
 mod maintenance;
+mod planes;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use cellsync_codec::Space;
 use serde::de::DeserializeOwned;
@@ -14,6 +16,7 @@ pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::leaves::{Assignment, Load, Totals, Tree};
+use crate::planes::Centres;
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
 
@@ -28,8 +31,9 @@ struct Saved {
 /// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
 /// Its version is also that of the tree's own blobs. Version 10 has shorter posting lists.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 10, oldest_format: 8 };
+/// The trials of version 5 searched without planes.
 const CALIBRATION: Saved =
-    Saved { id: BlobId { kind: 64, number: 1 }, format: 5, oldest_format: 5 };
+    Saved { id: BlobId { kind: 64, number: 1 }, format: 6, oldest_format: 6 };
 
 /// A stop rule no longer holds once one row in this many has been added since its calibration, or
 /// one in that many has come in bulk.
@@ -69,6 +73,8 @@ pub(crate) struct SearchIndex {
     /// Whether an older release has added rows since the last rebuild. It left strays in the
     /// ordinary leaves, so no stop rule holds until the next.
     hides_strays: bool,
+    /// What the last planes were centred on.
+    centres: Option<Arc<Centres>>,
 }
 
 /// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
@@ -90,7 +96,8 @@ impl SearchIndex {
             Some((.., hides_strays)) => hides_strays,
             None => !tree.branches.is_empty() && churn(records) > drift.rebuilt_at,
         };
-        let mut index = SearchIndex { tree, drift, calibration, generation: 0, hides_strays };
+        let mut index =
+            SearchIndex { tree, drift, calibration, generation: 0, hides_strays, centres: None };
         index.tree.has_gaps |= index.tree.totals.rows < records.count();
         if index.tree.has_gaps || saved.is_some_and(|(totals, _)| totals != index.tree.totals) {
             index.finish(records, store)?;

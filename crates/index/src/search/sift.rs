@@ -1,0 +1,171 @@
+//! Testing lines of planes, and estimating the rows that survive.
+
+use std::f32::consts::FRAC_PI_2;
+
+use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Table, Test, bin};
+use cellsync_kernels::signs::LANES;
+use cellsync_kernels::{Isa, prefetch};
+
+use super::blocks::Harvest;
+use super::reach::{Centred, Planed};
+use super::rerank::{Candidate, WIDEST_MARGIN};
+use super::scope::Scope;
+use super::sieve::{Place, Sieve};
+use super::traffic::Stage;
+use crate::filter::Selection;
+use crate::planes::{Groups, Tail, slot_bytes};
+
+/// How many lines are counted together.
+const BATCH_LINES: usize = 32;
+
+/// How many survivors are estimated together. Their codes fit the nearest cache.
+const BATCH_ROWS: usize = 256;
+
+/// How many lines ahead of the one that is planned another's groups are fetched.
+const GROUPS_AHEAD: usize = 3;
+
+/// What testing a line's rows against a filter costs, and then reading each match, in cache lines.
+const FILTER_LINES: f32 = 48.0;
+const MATCH_LINES: f32 = 2.0;
+
+/// A line that costs more is tested against any filter, since matches often lie together.
+const DEAR_LINES: f32 = 200.0;
+
+/// How a round tests its lines.
+#[derive(Clone, Copy)]
+pub(super) struct Sifting {
+    pub table: &'static Table,
+    pub limit: f32,
+    /// No group is tested for less.
+    pub least_cosine: f32,
+}
+
+/// Reusing one avoids allocation.
+#[derive(Debug, Default)]
+pub(super) struct Scratch {
+    tests: Vec<Test>,
+    survivors: Vec<u32>,
+    products: Vec<f32>,
+}
+
+impl Sifting {
+    /// What a line costs if its matches are all read, in cache lines.
+    pub fn lines_by_filter(scope: &Scope<'_>) -> f32 {
+        scope.selection.map_or(f32::INFINITY, |matches| {
+            let passing = matches.at_most() as f32 / scope.part.rows as f32;
+            FILTER_LINES + MATCH_LINES * passing * LINE_ROWS as f32
+        })
+    }
+
+    /// Adds a candidate for each row of some `lines` that passes its test, and whose lower bound is within the limit.
+    pub fn sift(
+        &self,
+        scope: &Scope<'_>,
+        sieve: &Sieve<'_>,
+        lines: &[Place],
+        Scratch { tests, survivors, products }: &mut Scratch,
+        harvest: &mut Harvest,
+    ) {
+        let (isa, filter_over) = (Isa::best(), Sifting::lines_by_filter(scope).min(DEAR_LINES));
+        let (mut plane_lines, mut filtered, mut rows) = (0, 0, 0);
+        for lines in lines.chunk_by(|a, b| a.branch == b.branch) {
+            let planed = &sieve.branches[lines[0].branch as usize];
+            let (planes, query) = (planed.planes, &sieve.queries[planed.query]);
+            for batch in lines.chunks(lines.len().div_ceil(lines.len().div_ceil(BATCH_LINES))) {
+                tests.clear();
+                for &Place { line, .. } in batch {
+                    let later = planes.groups.get(line as usize + GROUPS_AHEAD);
+                    later.inspect(|&later| prefetch(std::slice::from_ref(later)));
+                    let (mut test, bins) = self.open(planed, query, line);
+                    if test.open.0 == [0; GROUPS] {
+                        continue;
+                    }
+                    let cost = self.table.plan(isa, &bins, &mut test);
+                    if let Some(matches) = scope.selection.filter(|_| cost as f32 > filter_over) {
+                        let rows = &planes.rows[line as usize * LINE_ROWS..][..LINE_ROWS];
+                        close_others(&mut test, rows, matches);
+                        self.table.plan(isa, &bins, &mut test);
+                        filtered += 1;
+                    }
+                    plane_lines += usize::from(test.planes);
+                    tests.push(test);
+                }
+                survivors.clear();
+                planes::count(
+                    isa,
+                    &query.prepared,
+                    planes.planes(),
+                    planes.stride(),
+                    tests,
+                    survivors,
+                );
+                for slots in survivors.chunks(BATCH_ROWS) {
+                    self.estimate(scope, (planed, query), slots, products, harvest);
+                }
+                rows += survivors.len();
+            }
+        }
+        harvest.scanned += rows;
+        scope.traffic.add(Stage::Measure, lines.len() * size_of::<Groups>());
+        scope.traffic.add(Stage::Filter, filtered * LINE_ROWS * 4);
+        scope.traffic.add(Stage::Planes, plane_lines * LINE_ROWS / 8);
+        scope.traffic.add(Stage::Scan, rows * slot_bytes(scope.query.width()));
+    }
+
+    /// A test of those of a line's groups that may have a hit, and the bins of their least cosines.
+    #[inline]
+    fn open(&self, planed: &Planed<'_>, query: &Centred<'_>, line: u32) -> (Test, [u8; GROUPS]) {
+        let groups = &planed.planes.groups[line as usize];
+        let (mut test, mut bins) = (Test { line, ..Test::default() }, [0; GROUPS]);
+        for (group, (open, least)) in test.open.0.iter_mut().zip(&mut bins).enumerate() {
+            let reach = &planed.reaches[usize::from(groups.leaves[group])];
+            let bounds = [groups.lifts[group], groups.reciprocals[group]];
+            let cosine = reach.least_cosine(query, bounds, self.limit).max(self.least_cosine);
+            // A row is at most `sqrt(π/2)` times as long as its scale suggests.
+            let is_open = reach.is_within(self.limit) & (cosine * cosine <= FRAC_PI_2);
+            let count = if is_open { groups.counts[group] } else { 0 };
+            (*open, *least) = (((1_u64 << count) - 1) as u32, bin(cosine));
+        }
+        (test, bins)
+    }
+
+    fn estimate(
+        &self,
+        scope: &Scope<'_>,
+        (planed, query): (&Planed<'_>, &Centred<'_>),
+        slots: &[u32],
+        products: &mut Vec<f32>,
+        harvest: &mut Harvest,
+    ) {
+        let (width, codes) = (scope.query.width(), planed.planes.codes());
+        let (slot_bytes, margin) = (slot_bytes(width), scope.part.rule.margin);
+        // A margin that is wider than reranking's counts as a greater error.
+        let caution = (margin / WIDEST_MARGIN).max(1.0);
+        planes::products(Isa::best(), &query.prepared, codes, slot_bytes, slots, products);
+        for (&slot, product) in slots.iter().zip(products) {
+            let code = &codes[slot as usize * slot_bytes..][..slot_bytes];
+            let (Tail { row, add, shift }, scale) =
+                (Tail::of(code), planes::row_factors(code, width).scale);
+            let reach = &planed.reaches[planed.planes.leaf_of(slot as usize)];
+            let estimate = reach.terms.known(add) - query.pull * shift - scale * *product;
+            let error = scale * reach.terms.error + reach.rounding / WIDEST_MARGIN;
+            if estimate - margin * error <= self.limit
+                && scope.selection.is_none_or(|matches| matches.contains(row))
+            {
+                let (error, part) = (caution * error, scope.number);
+                harvest.candidates.push(Candidate { estimate, error, part, row });
+            }
+        }
+    }
+}
+
+/// Leaves only the `matches` open in a test of a line with these `rows`.
+fn close_others(test: &mut Test, rows: &[[u8; 4]], matches: &Selection) {
+    prefetch(rows);
+    for (open, rows) in test.open.0.iter_mut().zip(rows.chunks(GROUP_ROWS)) {
+        if *open != 0 {
+            let (low, high) = rows.split_at(LANES);
+            *open &= u32::from(matches.test(low)) | u32::from(matches.test(high)) << LANES;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! When the branches' planes are derived.
+
+use std::sync::Arc;
+
+use cellsync_host::Disk;
+use rayon::prelude::*;
+
+use super::SearchIndex;
+use crate::leaves::Branch;
+use crate::planes::{Centres, Cover, Planes, heap_bytes};
+use crate::records::Records;
+
+/// A scan of fewer rows takes no time.
+const LEAST_ROWS: usize = 20_000;
+
+/// About how many rows get their planes in one step.
+const STEP_ROWS: usize = 250_000;
+
+/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else.
+const SPARED_BYTES: u64 = 160 << 20;
+
+impl SearchIndex {
+    /// Whether [`SearchIndex::derive_planes`] has anything to do.
+    pub fn lacks_planes(&self, disk: &dyn Disk) -> bool {
+        !self.branches_due(disk).is_empty()
+    }
+
+    /// Derives the planes of a few branches, or notes their damage. Returns whether any had none before.
+    pub fn derive_planes(&mut self, records: &Records, disk: &dyn Disk) -> bool {
+        let (mut due, mut rows) = (self.branches_due(disk), 0);
+        due.retain(|&at| {
+            let has_room = rows < STEP_ROWS;
+            rows += self.rows_of(&self.tree.branches[at]);
+            has_room
+        });
+        let centres = self.centres();
+        let branches = &self.tree.branches;
+        let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
+        let derived: Vec<_> =
+            due.par_iter().map(|&at| Planes::derive(&branches[at], &centres, records)).collect();
+        for (at, planes) in due.into_iter().zip(derived) {
+            let is_intact = planes.is_some();
+            self.tree.cover(at, planes.map(Cover::new));
+            if !is_intact || self.tree.branches[at].cover.is_none() {
+                records.note_damage();
+            }
+        }
+        has_grown
+    }
+
+    /// The positions of the branches whose planes are missing or far behind.
+    fn branches_due(&self, disk: &dyn Disk) -> Vec<usize> {
+        let branches = &self.tree.branches;
+        if self.tree.totals.rows < LEAST_ROWS {
+            return Vec::new();
+        }
+        let is_due = |branch: &Branch| Cover::is_due(branch.cover.as_ref(), &branch.leaves);
+        let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
+        let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
+        let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
+        if bytes > 0 && disk.cache_bytes() < bytes + SPARED_BYTES {
+            due.retain(|&at| branches[at].cover.is_some());
+        }
+        due
+    }
+
+    fn rows_of(&self, branch: &Branch) -> usize {
+        branch.leaves.iter().map(|leaf| leaf.len(self.tree.width())).sum()
+    }
+
+    /// Those of the planes that there are, unless the index has doubled since they were chosen.
+    fn centres(&mut self) -> Arc<Centres> {
+        let (tree, rows) = (&self.tree, self.tree.totals.rows);
+        let has_planes = tree.branches.iter().any(|branch| branch.cover.is_some());
+        self.centres.take_if(|centres| !has_planes || rows > 2 * centres.rows);
+        let choose = || Arc::new(Centres::choose(tree.width(), &tree.branches, rows));
+        self.centres.get_or_insert_with(choose).clone()
+    }
+}

@@ -24,10 +24,10 @@ use super::centroid::{Centroid, Encoder, Shape, aligned};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
-use crate::records::Records;
+use crate::planes::Cover;
+use crate::records::{Records, Row};
 
-/// The records that are nearest to one centroid, or else a [residual list](super::residual). A leaf
-/// that release 0.2.0 made also has second copies of records nearby.
+/// The records that are nearest to one centroid.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
@@ -74,7 +74,7 @@ impl Leaf {
         self.radius = Radius::default();
     }
 
-    /// A distance from its centroid that no primary copy exceeds, once it has been learnt.
+    /// A distance from its centroid that no row exceeds, once it has been learnt.
     #[inline]
     pub fn radius(&self) -> Option<f32> {
         Some(f32::from_bits(self.radius.0.load(Relaxed))).filter(|radius| !radius.is_nan())
@@ -94,8 +94,12 @@ impl Leaf {
 
     #[inline]
     pub fn is_intact(&self, trust: Trust) -> bool {
-        let mut blobs = self.blobs.iter().zip(&self.checks);
-        blobs.all(|(blob, check)| blob.is_empty() || check.passes(blob, trust))
+        self.is_list_intact(Leaf::BASE, trust) && self.is_list_intact(Leaf::DELTA, trust)
+    }
+
+    #[inline]
+    pub fn is_list_intact(&self, which: usize, trust: Trust) -> bool {
+        self.blobs[which].is_empty() || self.checks[which].passes(&self.blobs[which], trust)
     }
 
     #[inline]
@@ -108,7 +112,12 @@ impl Leaf {
         self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
     }
 
-    /// How many entries it has, live or dead.
+    /// Its rows, live or dead.
+    pub fn members(&self, width: usize) -> impl Iterator<Item = Row> {
+        self.lists(width).into_iter().flat_map(PostingList::members)
+    }
+
+    /// How many rows it has, live or dead.
     pub fn len(&self, width: usize) -> usize {
         self.lists(width).iter().map(|list| list.rows.len()).sum()
     }
@@ -121,7 +130,7 @@ struct Head {
     shape: Shape,
 }
 
-/// Some leaves that lie near each other. Either all are residual lists, or none is.
+/// Some leaves that lie near each other.
 #[derive(Clone, Debug)]
 pub(crate) struct Branch {
     pub centroid: Centroid,
@@ -132,9 +141,10 @@ pub(crate) struct Branch {
     by_product: Bytes,
     /// The positions of the leaves that are [loose](Shape::is_loose).
     pub loose: Vec<u32>,
-    pub is_residual: bool,
     /// By rising number.
     pub leaves: Vec<Leaf>,
+    /// Its planes. With them, its leaves' centroids are checked copies on the heap.
+    pub cover: Option<Cover>,
 }
 
 impl Branch {
@@ -189,6 +199,7 @@ impl Branch {
         let loose = (0..).zip(&leaves).filter(|(_, leaf)| leaf.centroid.shape.is_loose());
         let loose = loose.map(|(position, _)| position).collect();
         let (blob, check) = (blob.clone(), Check::of(blob));
+        let cover = None;
         Some(Branch {
             centroid,
             number,
@@ -197,8 +208,8 @@ impl Branch {
             by_distance,
             by_product,
             loose,
-            is_residual: leaves.iter().any(|leaf| leaf.centroid.shape.is_residual()),
             leaves,
+            cover,
         })
     }
 
@@ -221,10 +232,19 @@ impl Branch {
         (complete && branch.leaves.iter_mut().zip(leaves).all(same)).then_some(branch)
     }
 
-    /// The positions of those `branches` that have residual lists, or of the others.
-    pub fn positions(branches: &[Arc<Branch>], is_residual: bool) -> impl Iterator<Item = u32> {
-        (0..branches.len() as u32)
-            .filter(move |&at| branches[at as usize].is_residual == is_residual)
+    /// Takes any planes that were made for it or for its forerunner, unless it is damaged.
+    pub fn covered(mut self, cover: Option<Cover>) -> Branch {
+        let Some(mut cover) = cover else { return self };
+        let coordinates = self.leaves.iter().map(|leaf| &leaf.centroid.coordinates[..]);
+        let mut copy = aligned(&Vec::from_iter(coordinates).concat());
+        if self.is_intact(Trust::NONE) {
+            for Leaf { centroid, .. } in &mut self.leaves {
+                centroid.coordinates = copy.split_to(centroid.coordinates.len());
+            }
+            cover.review(&self.leaves);
+            self.cover = Some(cover);
+        }
+        self
     }
 
     /// Whether its own blob is still as it was read.

@@ -8,6 +8,7 @@ use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query}
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 use cellsync_kernels::{Isa, dense};
 
+use super::memory::Lines;
 use super::{Centres, Groups, PlanedLeaf, Planes, Tail, slot_bytes};
 use crate::leaves::{Branch, Centroid, Leaf};
 use crate::records::{Records, Row};
@@ -41,7 +42,7 @@ impl Planes {
                 centre: centres.nearest(&middle),
                 leaves: Vec::with_capacity(codes.len()),
                 groups: vec![Groups::default(); lines],
-                memory: vec![Line::default(); width * (lines | 1) + code_lines],
+                memory: Lines::zeroed(width * (lines | 1) + code_lines),
                 rows: vec![[0; 4]; lines * LINE_ROWS],
             },
             centre: Query::default(),

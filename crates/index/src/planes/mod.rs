@@ -16,6 +16,7 @@
 mod centres;
 mod cover;
 mod derive;
+mod memory;
 
 use std::fmt;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use cellsync_kernels::planes::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, row_bytes};
 
 pub(crate) use self::centres::Centres;
 pub(crate) use self::cover::{Change, Cover};
+use self::memory::Lines;
 use crate::records::Row;
 
 /// The rows of one branch's leaves. Each has a *slot*, and 512 slots make a line.
@@ -35,7 +37,7 @@ pub(crate) struct Planes {
     /// One for each line.
     pub groups: Vec<Groups>,
     /// The planes, and then each slot's code with its [`Tail`].
-    memory: Vec<Line>,
+    memory: Lines,
     /// Each slot's row again, for a filter to test many at once.
     pub rows: Vec<[u8; 4]>,
 }

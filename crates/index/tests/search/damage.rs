@@ -17,7 +17,7 @@ fn settled() -> Model {
 }
 
 /// Turns every `one_in`th page of one kind of file to zeros, from its second on.
-fn blank(model: &Model, kind: &str, one_in: usize) {
+pub(crate) fn blank(model: &Model, kind: &str, one_in: usize) {
     for (path, size) in model.disk.files() {
         if path.extension().is_some_and(|it| it == kind) {
             let pages = (PAGE..size).step_by(one_in * PAGE as usize);

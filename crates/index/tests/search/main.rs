@@ -4,6 +4,7 @@ mod damage;
 mod drift;
 mod mixtures;
 mod near_copies;
+mod planes;
 mod scattered;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -284,22 +285,33 @@ fn an_answer_depends_on_neither_earlier_queries_nor_a_restart_nor_threads() {
         let found = find(&[snapshot], point, 10);
         (ids(&found), found.work.scanned)
     };
-    let snapshot = model.index.snapshot();
-    let first: Vec<_> = points.iter().map(|point| answer(&snapshot, point)).collect();
-    assert!(first.iter().all(|(_, scanned)| *scanned >= 30_000), "too short to be shared");
-
+    let answers = |model: &Model| {
+        let snapshot = model.index.snapshot();
+        Vec::from_iter(points.iter().map(|point| answer(&snapshot, point)))
+    };
+    let with_planes = answers(&model);
     model.reopen();
-    let snapshot = model.index.snapshot();
-    std::thread::scope(|scope| {
-        for easy in model.points.values().take(3) {
-            scope.spawn(|| {
-                for (point, first) in points.iter().zip(&first).rev() {
-                    answer(&snapshot, easy);
-                    assert_eq!(&answer(&snapshot, point), first);
-                }
-            });
-        }
-    });
+    let without = answers(&model);
+    assert!(without.iter().all(|(_, scanned)| *scanned >= 30_000), "too short to be shared");
+    assert_ne!(with_planes, without);
+
+    let assert_answers = |model: &Model, first: &[(Vec<usize>, u32)]| {
+        let snapshot = model.index.snapshot();
+        std::thread::scope(|scope| {
+            for easy in model.points.values().take(3) {
+                scope.spawn(|| {
+                    for (point, first) in points.iter().zip(first).rev() {
+                        answer(&snapshot, easy);
+                        assert_eq!(&answer(&snapshot, point), first);
+                    }
+                });
+            }
+        });
+    };
+    model.reopen();
+    assert_answers(&model, &without);
+    model.settle();
+    assert_answers(&model, &with_planes);
 }
 
 #[test]

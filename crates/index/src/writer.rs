@@ -108,6 +108,10 @@ impl Index {
         self.has_unchecked_blobs = true;
         self.give_up_refused_files();
         self.read_again();
+        // Changes may follow each other with no upkeep between, as in a first download.
+        if self.lacks_planes() {
+            self.derive_planes();
+        }
         Transaction::new(&mut self.store, &mut self.last)
     }
 

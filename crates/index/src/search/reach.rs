@@ -46,6 +46,17 @@ impl<'a> Centred<'a> {
         let reciprocal = dense::dot(isa, &point, &point).sqrt().recip();
         Centred { centre, prepared, pull, reciprocal }
     }
+
+    /// The least cosine with it that a hit has, given [`Reach::least_distance_and_slack`] and a group's bounds.
+    #[inline(always)]
+    pub fn least_cosine(
+        &self,
+        [distance, slack]: [f32; 2],
+        [lift, reciprocal]: [f32; 2],
+        limit: f32,
+    ) -> f32 {
+        (distance + self.pull * lift - limit) * reciprocal * self.reciprocal - slack
+    }
 }
 
 /// A leaf of the planes, as one query sees it.
@@ -78,16 +89,9 @@ impl Reach {
         self.bound <= limit
     }
 
-    /// The least cosine with the `query` that a hit has, among rows of this least lift and reciprocal length.
-    #[inline]
-    pub fn least_cosine(
-        &self,
-        query: &Centred<'_>,
-        [lift, reciprocal]: [f32; 2],
-        limit: f32,
-    ) -> f32 {
-        let product = self.distance - self.rounding + query.pull * lift - limit;
-        product * reciprocal * query.reciprocal - self.slack
+    #[inline(always)]
+    pub fn least_distance_and_slack(&self) -> [f32; 2] {
+        [self.distance - self.rounding, self.slack]
     }
 }
 

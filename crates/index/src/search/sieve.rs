@@ -3,6 +3,7 @@
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
 //! the chance of its round's table. Nothing else here bears on recall.
 
+use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
@@ -22,12 +23,24 @@ const CHEAP_BYTES: f32 = 4e6;
 
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
 /// Fewer are read by row, which is sure to be in memory.
-const UNTESTABLE_ONE_IN: f32 = 16.0;
+const UNTESTABLE_ONE_IN: usize = 16;
 
 /// Before a round that would cost this share of a block scan, a *scouting* round looks for far better
 /// hits, as if no group needed less than this cosine. It vouches for nothing.
 const SCOUTING_SHARE: f32 = 0.35;
 const SCOUTING_COSINE: f32 = 0.45;
+
+/// A round's work is foreseen from about this many leaves.
+const SAMPLED_LEAVES: usize = 128;
+
+/// Positions among a sieve's branches, and among the leaves of that one's planes.
+type LeafAt = (usize, usize);
+
+/// Some leaves, each of which stands for `stride`.
+struct Sample {
+    leaves: Vec<LeafAt>,
+    stride: usize,
+}
 
 /// A line of one of a sieve's branches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +60,7 @@ pub(super) struct Sieve<'a> {
     /// How many rounds there have been, not counting a scouting one.
     rounds: usize,
     has_scouted: bool,
-    /// How many leaves it has taken.
+    /// About how many leaves it has taken.
     pub leaves: usize,
 }
 
@@ -91,8 +104,7 @@ impl<'a> Sieve<'a> {
     }
 
     fn find_nearest(&mut self) {
-        let all = self.branches.iter().map(|planed| planed.reaches.len()).sum();
-        self.nearest.reserve(all);
+        self.nearest.reserve(self.leaf_count());
         for (branch, planed) in (0..).zip(&self.branches) {
             let leaves = (0..).zip(&planed.reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
             self.nearest.extend(leaves.map(|(leaf, reach)| (reach.distance, branch, leaf)));
@@ -115,62 +127,69 @@ impl<'a> Sieve<'a> {
             return 0.0;
         }
         let table = Table::of(scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
-        let lines = self.foresee(scope, &self.leaves_left(limit), table, limit);
+        let lines = self.foresee(scope, &self.sample_left(limit), table, limit);
         lines / block_scan_lines(scope) * LINE_ROWS as f32
     }
 
     /// Takes the next round's lines.
     pub fn plan(&mut self, scope: &Scope<'_>, limit: f32) -> Plan {
         let is_last = self.rounds == NEAREST_LEAVES.len();
-        let leaves = if is_last { self.leaves_left(limit) } else { self.next_nearest(limit) };
-        let (table, cost) = self.choose_table(scope, &leaves, limit);
+        let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
+        let (table, cost) = self.choose_table(scope, &sample, limit);
         let mut sifting = Sifting { table, limit, least_cosine: 0.0 };
-        let groups =
-            leaves.iter().map(|&(branch, leaf)| self.branches[branch].planes.leaves[leaf].groups);
-        let whole = groups.sum::<u32>() as f32 / GROUPS as f32 * block_scan_lines(scope);
+        let whole = self.lines_of(&sample, |_| block_scan_lines(scope));
         let is_worth_scouting = cost > SCOUTING_SHARE * whole && 64.0 * cost > CHEAP_BYTES;
-        if is_last && is_worth_scouting && !std::mem::replace(&mut self.has_scouted, true) {
+        if is_last && is_worth_scouting && !replace(&mut self.has_scouted, true) {
             sifting.table = Table::of(scope.query.width(), Risk::at_most(1.0));
             sifting.least_cosine = SCOUTING_COSINE;
-            return Plan {
-                lines: self.take_lines(&leaves, false),
-                sifting,
-                untestable: Vec::new(),
-            };
+            return Plan { lines: self.lines_left(limit), sifting, untestable: Vec::new() };
         }
         self.rounds += 1;
-        self.leaves += leaves.len();
-        let (untestable, leaves) = self.give_up_untestable(scope, leaves, table, limit);
-        Plan { lines: self.take_lines(&leaves, true), sifting, untestable }
+        self.leaves += sample.leaves.len() * sample.stride;
+        if is_last {
+            let untestable = self.give_up_untestable(scope, &sample, table, limit);
+            return Plan { lines: self.lines_left(limit), sifting, untestable };
+        }
+        Plan { lines: self.take_lines(&sample.leaves), sifting, untestable: Vec::new() }
     }
 
-    fn next_nearest(&self, limit: f32) -> Vec<(usize, usize)> {
+    fn next_nearest(&self, limit: f32) -> Sample {
         let taken = self.rounds.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
         let next = self.nearest.iter().take(NEAREST_LEAVES[self.rounds]).skip(taken);
         let next = next.map(|&(_, branch, leaf)| (branch as usize, leaf as usize));
-        next.filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit)).collect()
+        let leaves = next.filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
+        Sample { leaves: leaves.collect(), stride: 1 }
     }
 
-    fn leaves_left(&self, limit: f32) -> Vec<(usize, usize)> {
-        let mut left = Vec::with_capacity(self.branches.iter().map(|it| it.reaches.len()).sum());
+    /// Some of the leaves that may have a hit which is yet to be tested.
+    fn sample_left(&self, limit: f32) -> Sample {
+        let (mut leaves, mut first) = (Vec::with_capacity(SAMPLED_LEAVES), 0);
+        let stride = self.leaf_count() / SAMPLED_LEAVES + 1;
         for (branch, planed) in self.branches.iter().enumerate() {
-            let leaves = (0..planed.reaches.len()).filter(|&leaf| planed.is_left(leaf, limit));
-            left.extend(leaves.map(|leaf| (branch, leaf)));
+            while first < planed.reaches.len() {
+                leaves.extend(planed.is_left(first, limit).then_some((branch, first)));
+                first += stride;
+            }
+            first -= planed.reaches.len();
         }
-        left
+        Sample { leaves, stride }
     }
 
-    /// The table of the least risk that is cheap for these `leaves`, and the cache lines that it will read.
+    fn leaf_count(&self) -> usize {
+        self.branches.iter().map(|planed| planed.reaches.len()).sum()
+    }
+
+    /// The table of the least risk that is cheap for some leaves, and the cache lines that it will read.
     fn choose_table(
         &self,
         scope: &Scope<'_>,
-        leaves: &[(usize, usize)],
+        sample: &Sample,
         limit: f32,
     ) -> (&'static Table, f32) {
         let mut chosen = None;
         for risk in Risk::ALL.into_iter().filter(|it| it.chance() <= scope.part.rule.plane_risk()) {
             let table = Table::of(scope.query.width(), risk);
-            let (_, lines) = *chosen.insert((table, self.foresee(scope, leaves, table, limit)));
+            let (_, lines) = *chosen.insert((table, self.foresee(scope, sample, table, limit)));
             if 64.0 * lines <= CHEAP_BYTES {
                 break;
             }
@@ -178,67 +197,81 @@ impl<'a> Sieve<'a> {
         chosen.expect("a rule with planes allows the least risk")
     }
 
-    /// About how many cache lines some `leaves` will cost, going by a sample.
-    fn foresee(
-        &self,
-        scope: &Scope<'_>,
-        leaves: &[(usize, usize)],
-        table: &Table,
-        limit: f32,
-    ) -> f32 {
-        let (stride, most) = (leaves.len() / 128 + 1, most_lines(scope));
-        let sample = leaves.iter().step_by(stride).map(|&(branch, leaf)| {
-            let groups = self.branches[branch].planes.leaves[leaf].groups;
-            groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
-        });
-        sample.sum::<f32>() * stride as f32 / GROUPS as f32
+    /// About how many cache lines some leaves will cost.
+    fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
+        let most = most_lines(scope);
+        self.lines_of(sample, |leaf| self.lines_per_line(leaf, table, limit).min(most))
+    }
+
+    /// The total `cost` of the leaves that a `sample` stands for, given each one's for 512 rows.
+    fn lines_of(&self, sample: &Sample, cost: impl Fn(LeafAt) -> f32) -> f32 {
+        let groups = |(branch, leaf): LeafAt| self.branches[branch].planes.leaves[leaf].groups;
+        let costs = sample.leaves.iter().map(|&leaf| groups(leaf) as f32 * cost(leaf));
+        costs.sum::<f32>() * sample.stride as f32 / GROUPS as f32
     }
 
     /// The cache lines that 512 rows like a leaf's cost.
     #[inline]
-    fn lines_per_line(&self, (branch, leaf): (usize, usize), table: &Table, limit: f32) -> f32 {
+    fn lines_per_line(&self, (branch, leaf): LeafAt, table: &Table, limit: f32) -> f32 {
         let planed = &self.branches[branch];
         let (query, typical) = (&self.queries[planed.query], planed.planes.leaves[leaf].typical);
-        table.cheapest(bin(planed.reaches[leaf].least_cosine(query, typical, limit))).1
+        table
+            .cheapest(bin(query.least_cosine(
+                planed.reaches[leaf].least_distance_and_slack(),
+                typical,
+                limit,
+            )))
+            .1
     }
 
-    /// Parts `leaves` into those that the block scan reads more quickly, which it forgets, and the others.
+    /// Takes out the leaves that the block scan reads more quickly, if a `sample` shows that they are many.
     fn give_up_untestable(
         &mut self,
         scope: &Scope<'_>,
-        mut leaves: Vec<(usize, usize)>,
+        sample: &Sample,
         table: &Table,
         limit: f32,
-    ) -> (Vec<Portion>, Vec<(usize, usize)>) {
-        let whole = block_scan_lines(scope);
-        let is_untestable = |sieve: &Sieve<'_>, &at: &(usize, usize)| {
-            sieve.lines_per_line(at, table, limit) > whole
-        };
-        let stride = leaves.len() / 128 + 1;
-        let count = leaves.iter().step_by(stride).filter(|at| is_untestable(self, at)).count();
-        let all: usize = self.branches.iter().map(|planed| planed.reaches.len()).sum();
-        if most_lines(scope) < whole || (count * stride) as f32 * UNTESTABLE_ONE_IN < all as f32 {
-            return (Vec::new(), leaves);
-        }
-        let untestable = Vec::from_iter(leaves.extract_if(.., |at| is_untestable(self, at)));
-        let give_up = |(branch, leaf): (usize, usize)| self.branches[branch].give_up(leaf);
-        (untestable.into_iter().map(give_up).collect(), leaves)
-    }
-
-    /// The lines of some `leaves` that no round has tested `for_good`.
-    fn take_lines(&mut self, leaves: &[(usize, usize)], for_good: bool) -> Vec<Place> {
-        let mut lines = Vec::with_capacity(2 * leaves.len());
-        for &(branch, leaf) in leaves {
-            let Planed { planes, is_tested, .. } = &mut self.branches[branch];
-            for line in planes.leaves[leaf].lines() {
-                let place = Place { branch: branch as u32, line: line as u32 };
-                if !is_tested[line] && lines.last() != Some(&place) {
-                    is_tested[line] = for_good;
-                    lines.push(place);
+    ) -> Vec<Portion> {
+        let (whole, mut untestable) = (block_scan_lines(scope), Vec::new());
+        let is_untestable = |sieve: &Sieve<'_>, at| sieve.lines_per_line(at, table, limit) > whole;
+        let count = sample.leaves.iter().filter(|&&at| is_untestable(self, at)).count();
+        let are_many = count * sample.stride * UNTESTABLE_ONE_IN >= self.leaf_count();
+        if are_many && most_lines(scope) >= whole {
+            for branch in 0..self.branches.len() {
+                for leaf in 0..self.branches[branch].reaches.len() {
+                    if self.branches[branch].is_left(leaf, limit)
+                        && is_untestable(self, (branch, leaf))
+                    {
+                        untestable.push(self.branches[branch].give_up(leaf));
+                    }
                 }
             }
         }
+        untestable
+    }
+
+    /// The lines of some `leaves` that no round has taken yet.
+    fn take_lines(&mut self, leaves: &[LeafAt]) -> Vec<Place> {
+        let mut lines = Vec::with_capacity(2 * leaves.len());
+        for &(branch, leaf) in leaves {
+            let Planed { planes, is_tested, .. } = &mut self.branches[branch];
+            let new =
+                planes.leaves[leaf].lines().filter(|&line| !replace(&mut is_tested[line], true));
+            lines.extend(new.map(|line| Place { branch: branch as u32, line: line as u32 }));
+        }
         lines.sort_unstable();
+        lines
+    }
+
+    /// All those that no round has taken, in the branches that may have a hit.
+    fn lines_left(&self, limit: f32) -> Vec<Place> {
+        let mut lines = Vec::with_capacity(self.branches.iter().map(|it| it.is_tested.len()).sum());
+        for (branch, planed) in (0..).zip(&self.branches) {
+            if planed.reaches.iter().any(|reach| reach.is_within(limit)) {
+                let left = (0..).zip(&planed.is_tested).filter(|(_, is_tested)| !**is_tested);
+                lines.extend(left.map(|(line, _)| Place { branch, line }));
+            }
+        }
         lines
     }
 }

@@ -2,7 +2,7 @@
 
 use std::f32::consts::FRAC_PI_2;
 
-use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Table, Test, bin};
+use cellsync_kernels::planes::{self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Table, Test};
 use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, prefetch};
 
@@ -117,14 +117,24 @@ impl Sifting {
     fn open(&self, planed: &Planed<'_>, query: &Centred<'_>, line: u32) -> (Test, [u8; GROUPS]) {
         let groups = &planed.planes.groups[line as usize];
         let (mut test, mut bins) = (Test { line, ..Test::default() }, [0; GROUPS]);
-        for (group, (open, least)) in test.open.0.iter_mut().zip(&mut bins).enumerate() {
+        let [mut distances, mut slacks] = [[0.0; GROUPS]; 2];
+        for group in 0..GROUPS {
             let reach = &planed.reaches[usize::from(groups.leaves[group])];
+            let count = if reach.is_within(self.limit) { groups.counts[group] } else { 0 };
+            test.open.0[group] = ((1_u64 << count) - 1) as u32;
+            [distances[group], slacks[group]] = reach.least_distance_and_slack();
+        }
+        if test.open.0 == [0; GROUPS] {
+            return (test, bins);
+        }
+        // This loop is apart so that it is done in vectors.
+        for group in 0..GROUPS {
             let bounds = [groups.lifts[group], groups.reciprocals[group]];
-            let cosine = reach.least_cosine(query, bounds, self.limit).max(self.least_cosine);
+            let cosine = query.least_cosine([distances[group], slacks[group]], bounds, self.limit);
+            let cosine = if cosine > self.least_cosine { cosine } else { self.least_cosine };
             // A row is at most `sqrt(π/2)` times as long as its scale suggests.
-            let is_open = reach.is_within(self.limit) & (cosine * cosine <= FRAC_PI_2);
-            let count = if is_open { groups.counts[group] } else { 0 };
-            (*open, *least) = (((1_u64 << count) - 1) as u32, bin(cosine));
+            test.open.0[group] &= if cosine * cosine <= FRAC_PI_2 { u32::MAX } else { 0 };
+            bins[group] = bin_without_branches(cosine);
         }
         (test, bins)
     }
@@ -157,6 +167,15 @@ impl Sifting {
             }
         }
     }
+}
+
+/// [`planes::bin`] of a cosine that is not negative, or on an edge the one before.
+#[inline(always)]
+fn bin_without_branches(cosine: f32) -> u8 {
+    /// Adding this leaves a small float's nearest integer in the low bits.
+    const ROUND: f32 = 12_582_912.0;
+    let (scaled, last) = (cosine * BINS as f32 - 0.5, (BINS - 1) as f32);
+    (if scaled < last { scaled } else { last } + ROUND).to_bits() as u8
 }
 
 /// Leaves only the `matches` open in a test of a line with these `rows`.

@@ -49,7 +49,7 @@ def p99_queries(arguments: list[str], kinds: list[str]) -> list[Query]:
 
 def model(program: Program, plugin: Path, arguments: list[str], query: Query) -> Model:
     kind, _, cut = query.kind.partition("@")
-    only = ["--no-upkeep", f"--kinds={kind}", f"--query={query.number}"]
+    only = [f"--kinds={kind}", f"--query={query.number}"]
     only += [f"--filters={cut}"] if cut else []
     replay = Replay(
         program, record(program, plugin, arguments + only, min(os.sched_getaffinity(0)))

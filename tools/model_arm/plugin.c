@@ -1,5 +1,5 @@
 // A plugin for QEMU 7.2 that logs one call of one function. Its arguments are `entry=ADDRESS` and
-// `call=NUMBER`, which counts from 1. The lines that it logs are:
+// `call=NUMBER`, which is 2 or more. The lines that it logs are:
 //
 //     J FROM TO     a taken branch; the last one is the call's return
 //     L AT ADDRESS  a load that misses the modelled first-level cache
@@ -19,6 +19,7 @@ uint64_t qemu_plugin_insn_vaddr(const void *instruction);
 const uint32_t *qemu_plugin_insn_haddr(const void *instruction);
 bool qemu_plugin_mem_is_store(uint32_t access);
 void qemu_plugin_outs(const char *text);
+void qemu_plugin_reset(uint64_t id, void (*)(uint64_t));
 void qemu_plugin_register_vcpu_tb_trans_cb(uint64_t id, void (*)(uint64_t, void *));
 void qemu_plugin_register_vcpu_tb_exec_cb(void *, void (*)(unsigned, void *), int, void *);
 void qemu_plugin_register_vcpu_mem_cb(void *, void (*)(unsigned, uint32_t, uint64_t, void *), int,
@@ -86,9 +87,25 @@ static void on_translation(uint64_t id, void *block) {
     qemu_plugin_register_vcpu_tb_exec_cb(block, on_block, NO_REGISTERS, (void *)(first << 32 | at));
 }
 
+static void watch_everything(uint64_t id) {
+    qemu_plugin_register_vcpu_tb_trans_cb(id, on_translation);
+}
+
+// A reset drops all translations, so they are made again with their callbacks.
+static void on_first_call(unsigned thread, void *id) {
+    calls_left--;
+    qemu_plugin_reset((uint64_t)id, watch_everything);
+}
+
+// Callbacks slow the emulator many times over, so the upkeep before the first call runs without.
+static void on_early_translation(uint64_t id, void *block) {
+    if (qemu_plugin_insn_vaddr(qemu_plugin_tb_get_insn(block, 0)) == entry)
+        qemu_plugin_register_vcpu_tb_exec_cb(block, on_first_call, NO_REGISTERS, (void *)id);
+}
+
 int qemu_plugin_install(uint64_t id, const void *info, int count, char **arguments) {
     if (count != 2 || sscanf(arguments[0], "entry=%lx", &entry) != 1) return 1;
     if (sscanf(arguments[1], "call=%lu", &calls_left) != 1) return 1;
-    qemu_plugin_register_vcpu_tb_trans_cb(id, on_translation);
+    qemu_plugin_register_vcpu_tb_trans_cb(id, on_early_translation);
     return 0;
 }

@@ -137,9 +137,9 @@ pub trait File: Debug + Send + Sync {
     /// Says whether reads through its mappings count as uses, which keeps them in the page cache. A
     /// fault then reads up to some megabytes around itself, and not one page. At first they don't.
     fn watch_reads(&self, _are_watched: bool) {}
-    /// Whether all of `range` is in the page cache, as far as the system tells.
-    fn is_cached(&self, _range: Range<u64>) -> bool {
-        true
+    /// About how much of `range` is not in the page cache, as far as the system tells.
+    fn uncached_bytes(&self, _range: Range<u64>) -> u64 {
+        0
     }
 
     /// Says whether a range is all in memory, and if so counts it as just used. Reads through a

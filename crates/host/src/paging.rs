@@ -85,6 +85,15 @@ impl Paging {
         if hints::COUNTS_DISK_READS && !self.counts_next_batch(paged_bytes()) {
             return work(false);
         }
+        self.count(pieces, work)
+    }
+
+    /// Runs `work`, which fetches the pieces that the next [`Paging::watch`] will read.
+    pub fn watch_ahead(&mut self, work: impl FnOnce()) {
+        self.count(0, |_| work());
+    }
+
+    fn count<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
         // A needless fetch costs a system call, and a missing one a wait for the disk.
         let Some(before) = hints::loaded_bytes() else { return work(true) };
         let outcome = work(self.is_likely());

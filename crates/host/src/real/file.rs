@@ -131,7 +131,7 @@ impl RealFile {
                 let bytes = self.map(range.clone())?;
                 // Reading around the pages that searches have loaded takes a request for each gap,
                 // and the next search would queue behind them all. Reading afresh takes one.
-                if hints::uncached_runs(&bytes) > MOST_WARMING_REQUESTS {
+                if hints::uncached_runs(&bytes).len() > MOST_WARMING_REQUESTS {
                     self.try_advise(range.clone(), Advice::Cold)?;
                 }
                 let has_huge_pages =
@@ -266,8 +266,10 @@ impl File for RealFile {
         }
     }
 
-    fn is_cached(&self, range: Range<u64>) -> bool {
-        self.map(range).is_ok_and(|bytes| hints::uncached_runs(&bytes) == 0)
+    fn uncached_bytes(&self, range: Range<u64>) -> u64 {
+        let pages = |bytes: Bytes| hints::uncached_runs(&bytes).into_iter().sum::<usize>();
+        let bytes = self.map(range.clone()).map_or(usize::MAX, |it| pages(it) * page_size());
+        range.end.saturating_sub(range.start).min(bytes as u64)
     }
 
     fn touch(&self, range: Range<u64>) -> bool {

@@ -19,8 +19,8 @@ pub fn touch(_: &Path, _: u64, _: &[u8]) -> bool {
     true
 }
 
-pub fn uncached_runs(_: &[u8]) -> usize {
-    0
+pub fn uncached_runs(_: &[u8]) -> Vec<usize> {
+    Vec::new()
 }
 
 pub fn allowed_cores() -> Vec<usize> {

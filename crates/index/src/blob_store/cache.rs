@@ -9,6 +9,10 @@
 //! Texts are never touched, so that the kernel takes them first. With nothing untouched in the cache,
 //! it would take what was loaded first. Searches would need minutes to bring texts back, so commits do.
 //!
+//! Leaves that have planes are *unread*, and get only the memory that nothing else wants. Upkeep still
+//! reads them, which pushes codes out. So when it has finished, it *tidies*: it evicts the unread leaves,
+//! and loads codes into all the memory that is free.
+//!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
 //! over between two touches, and then only the kernel is quick enough to keep the leaves.
 
@@ -17,6 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
+use rustc_hash::FxHashSet;
 
 use super::Location;
 use super::claims::Claim;
@@ -33,7 +38,7 @@ const SEARCHED: [Stream; 7] = {
 const LEAVES_RANK: usize = 2;
 pub(super) const CODES_RANK: usize = 3;
 const TEXTS_RANK: usize = 4;
-/// The rank of leaves that no search can reach yet, which come after all else.
+/// The rank of leaves that have planes, or that no search can reach yet. They come after all else.
 const UNREACHED_RANK: usize = SEARCHED.len();
 
 /// Bytes by rank.
@@ -77,8 +82,8 @@ impl Extent {
         segments.file(self.segment).inspect(|file| file.advise(from..self.end, advice));
     }
 
-    fn is_cached(&self, segments: &SegmentFiles) -> bool {
-        segments.file(self.segment).is_none_or(|file| file.is_cached(self.start..self.end))
+    fn uncached_bytes(&self, segments: &SegmentFiles) -> u64 {
+        segments.file(self.segment).map_or(0, |file| file.uncached_bytes(self.start..self.end))
     }
 
     /// Returns false if it is not all in memory.
@@ -140,6 +145,19 @@ impl Plan {
         self.spare_bytes.is_some_and(|spare| bytes > allowed(spare))
     }
 
+    /// The planned codes to load again, given how many bytes of each extent are `uncached`.
+    fn refill(&self, uncached: impl Fn(&Extent) -> u64) -> Vec<Extent> {
+        let gaps = Vec::from_iter(self.extents.iter().map(|extent| (*extent, uncached(extent))));
+        let unplanned = self.left_out.iter().map(|extent| extent.len() - uncached(extent));
+        let mut free = gaps.iter().map(|(_, gap)| gap).sum::<u64>().saturating_sub(unplanned.sum());
+        let codes = gaps.into_iter().filter(|(extent, gap)| extent.rank == CODES_RANK && *gap > 0);
+        let fitting = codes.map_while(|(extent, gap)| {
+            free = free.checked_sub(gap)?;
+            Some(extent)
+        });
+        fitting.collect()
+    }
+
     fn holds_nearly_all_codes(&self) -> bool {
         let codes = |extents: &[Extent]| extents.iter().filter(|it| it.rank == CODES_RANK).count();
         codes(&self.left_out) * CODES_LEFT_OUT_ONE_IN <= codes(&self.extents)
@@ -170,20 +188,27 @@ pub(super) struct Cache {
     watched: BTreeSet<u32>,
     /// The files of leaves from this number on hold ones that no search can reach yet.
     pub first_unreached: Option<u32>,
+    /// The blobs that planes answer for, by where they lay. One that has been replaced lies elsewhere.
+    pub planed: FxHashSet<(u32, u32)>,
+    /// Whether memory is tight, and the writer has been at work since it last tidied.
+    pub is_untidy: bool,
     pub claim: Claim,
     /// Tells searches whether the plan leaves many codes out.
     pub are_codes_on_disk: Arc<AtomicBool>,
+    /// And whether it leaves out leaves that have planes.
+    pub are_planed_leaves_on_disk: Arc<AtomicBool>,
 }
 
 impl Cache {
     /// Plans anew, maps what was written since the last time, and queues what takes longer.
-    pub fn review(
+    pub fn review<'a>(
         &mut self,
         segments: &SegmentFiles,
+        leaves: impl Iterator<Item = &'a Location>,
         cache_bytes: impl FnOnce() -> u64,
         are_searches_paging: bool,
     ) {
-        let searched = searched_extents(segments, self.first_unreached);
+        let searched = self.searched_extents(segments, leaves);
         let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
         let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
         let mut wanted = RankBytes::default();
@@ -192,6 +217,9 @@ impl Cache {
         let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
         self.plan.is_tight |= are_searches_paging;
         self.are_codes_on_disk.store(!self.plan.holds_nearly_all_codes(), Relaxed);
+        let lacks_leaves = self.plan.left_out.iter().any(|extent| extent.rank == UNREACHED_RANK);
+        self.are_planed_leaves_on_disk.store(lacks_leaves && !self.planed.is_empty(), Relaxed);
+        self.is_untidy |= !self.plan.left_out.is_empty() && !are_searches_paging;
 
         let mut cold = BTreeSet::new();
         let was_warm =
@@ -234,7 +262,8 @@ impl Cache {
             (self.untouched_bytes, self.paged_bytes) = (0, paged_bytes());
         }
         if self.plan.is_tight && !are_searches_paging {
-            for gone in texts_among(&self.plan.extents).filter(|it| !it.is_cached(segments)) {
+            for gone in texts_among(&self.plan.extents).filter(|it| it.uncached_bytes(segments) > 0)
+            {
                 // Linux takes a page that returns for a busy one, unless this makes it forget the page.
                 gone.advise(segments, gone.start, Advice::Cold);
                 cold.insert(*gone);
@@ -251,11 +280,57 @@ impl Cache {
         let leaves = self.plan.kept().filter(|extent| extent.rank == LEAVES_RANK);
         let mut wanted = BTreeSet::from_iter(leaves.map(|extent| extent.segment));
         wanted.retain(|_| self.plan.is_tight);
-        self.cold.iter().for_each(|extent| _ = wanted.remove(&extent.segment));
+        let unkept = self.plan.extents[self.plan.kept..].iter().chain(&self.plan.left_out);
+        self.cold.iter().chain(unkept).for_each(|extent| _ = wanted.remove(&extent.segment));
         for number in wanted.symmetric_difference(&self.watched) {
             segments.file(*number).inspect(|file| file.watch_reads(wanted.contains(number)));
         }
         self.watched = wanted;
+    }
+
+    /// Evicts the leaves that have planes and no room, and queues as many of the codes that have gone
+    /// as the free memory holds. Any more would only push others out.
+    pub fn tidy(&mut self, segments: &SegmentFiles) {
+        self.is_untidy = false;
+        let is_planed =
+            |extent: &&Extent| extent.rank == UNREACHED_RANK && !self.is_unreached(extent.segment);
+        for extent in self.plan.left_out.iter().filter(is_planed) {
+            extent.advise(segments, extent.start, Advice::Cold);
+        }
+        let gone = self.plan.refill(|extent| extent.uncached_bytes(segments));
+        self.cold.extend(gone);
+    }
+
+    fn is_unreached(&self, segment: u32) -> bool {
+        self.first_unreached.is_some_and(|first| segment >= first)
+    }
+
+    /// What searches read, the most valuable first, given where the blobs of the `leaves` lie.
+    fn searched_extents<'a>(
+        &self,
+        segments: &SegmentFiles,
+        leaves: impl Iterator<Item = &'a Location>,
+    ) -> Vec<Extent> {
+        let scanned = (!self.planed.is_empty()).then(|| {
+            let bare = leaves.filter(|it| !self.planed.contains(&(it.segment, it.offset)));
+            FxHashSet::from_iter(bare.flat_map(|it| {
+                let (first, end) = (it.range().start / HUGE_PAGE_BYTES, it.range().end);
+                (first..end.div_ceil(HUGE_PAGE_BYTES)).map(|at| (it.segment, at * HUGE_PAGE_BYTES))
+            }))
+        });
+        let mut extents = Vec::new();
+        for (rank, stream) in SEARCHED.into_iter().enumerate() {
+            for (segment, size) in segments.of(stream) {
+                extents.extend((0..size).step_by(HUGE_PAGE_BYTES as usize).map(|start| {
+                    let is_unread = self.is_unreached(segment)
+                        || scanned.as_ref().is_some_and(|all| !all.contains(&(segment, start)));
+                    let rank = if rank == LEAVES_RANK && is_unread { UNREACHED_RANK } else { rank };
+                    Extent { rank, segment, start, end: size.min(start + HUGE_PAGE_BYTES) }
+                }));
+            }
+        }
+        extents.sort_unstable();
+        extents
     }
 
     /// Notes that the writer has read or written `bytes`, and says whether a review is due.
@@ -297,22 +372,6 @@ impl Cache {
     }
 }
 
-/// What searches read, the most valuable first.
-fn searched_extents(segments: &SegmentFiles, first_unreached: Option<u32>) -> Vec<Extent> {
-    let mut extents = Vec::new();
-    for (rank, stream) in SEARCHED.into_iter().enumerate() {
-        for (segment, size) in segments.of(stream) {
-            let is_unreached = first_unreached.is_some_and(|first| segment >= first);
-            let rank = if rank == LEAVES_RANK && is_unreached { UNREACHED_RANK } else { rank };
-            let starts = (0..size).step_by(HUGE_PAGE_BYTES as usize);
-            let end = |start| size.min(start + HUGE_PAGE_BYTES);
-            extents.extend(starts.map(|start| Extent { rank, segment, start, end: end(start) }));
-        }
-    }
-    extents.sort_unstable();
-    extents
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -339,6 +398,22 @@ mod tests {
         assert_eq!(alone(900), (900, 830));
         assert_eq!(alone(450), (450, 230));
         assert_eq!(alone(200), (0, 0));
+    }
+
+    #[test]
+    fn codes_are_loaded_again_only_into_memory_that_searches_have_not_filled() {
+        let code = |segment| Extent { rank: CODES_RANK, segment, start: 0, end: MIB };
+        let limit = Some(80 * MIB + SLACK_BYTES);
+        let plan = Plan::new((0..100).map(code).collect(), limit, RankBytes::default());
+        let refilled = |unplanned_gap| {
+            plan.refill(|extent| match extent.segment {
+                ..30 => MIB,
+                30..80 => 0,
+                _ => unplanned_gap,
+            })
+        };
+        assert_eq!(refilled(MIB), Vec::from_iter((0..30).map(code)));
+        assert_eq!(refilled(MIB / 2), Vec::from_iter((0..20).map(code)));
     }
 
     #[test]

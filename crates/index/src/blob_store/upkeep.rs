@@ -109,7 +109,27 @@ impl BlobStore {
 
     /// Finds out what should be in memory and is not.
     pub fn review_cache(&mut self, are_searches_paging: bool) {
-        self.cache.review(&self.segments, || self.folder.cache_bytes(), are_searches_paging);
+        let leaves = self.locations.iter().filter(|(id, _)| Stream::of(id.kind) == Stream::Leaves);
+        let (leaves, limit) = (leaves.map(|(_, location)| location), || self.folder.cache_bytes());
+        self.cache.review(&self.segments, leaves, limit, are_searches_paging);
+    }
+
+    /// Says which blobs of the leaves searches no longer read, and frees their memory if it is wanted.
+    pub fn set_planed(&mut self, planed: impl Iterator<Item = BlobId>) {
+        let locations = planed.filter_map(|id| self.locations.get(&id));
+        self.cache.planed = locations.map(|it| (it.segment, it.offset)).collect();
+        self.review_cache(false);
+        self.cache.tidy(&self.segments);
+    }
+
+    /// Whether upkeep may have pushed out what searches read, which [`BlobStore::set_planed`] mends.
+    pub fn is_cache_untidy(&self) -> bool {
+        self.cache.is_untidy
+    }
+
+    /// Keeps saying whether memory lacks room for the leaves that have planes.
+    pub fn are_planed_leaves_on_disk(&self) -> Arc<AtomicBool> {
+        self.cache.are_planed_leaves_on_disk.clone()
     }
 
     /// Whether searches have read enough from the disk to call for [`BlobStore::review_cache`].

@@ -74,7 +74,7 @@ impl MatchTask<'_> {
         keep(&mut matches, |one| one.bound < limit);
         for batch in matches.chunks(SCORED_ROWS) {
             let rows = batch.iter().map(|one| Wanted { part, row: one.row, at_most: f32::MAX });
-            share.score(parts, point, &Vec::from_iter(rows), limit);
+            share.score(parts, point, &Vec::from_iter(rows), limit, false);
             if share.scored.len() > k {
                 let order =
                     |a: &Scored, b: &Scored| a.partial_cmp(b).expect("distances are finite");

@@ -6,7 +6,7 @@ use rustc_hash::FxHashSet;
 
 use super::Part;
 use super::matches::MatchTask;
-use super::score::{Share, Wanted};
+use super::score::{self, Share, Wanted};
 use super::workers::{SHARES, Workers};
 use crate::filter::Selection;
 use crate::records::Row;
@@ -201,10 +201,16 @@ impl Reranker {
             workers.share();
         }
         let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
-        let limit = self.limit();
-        workers.run(&mut self.shares[..used], |number, share| {
-            let rows = &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
-            share.score(parts, &self.point, rows, limit);
+        let (limit, shares) = (self.limit(), &mut self.shares[..used]);
+        let of_share = |number| &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
+        // Each thread would otherwise wait for the disk in each of its shares, one after another.
+        let is_paging = used > 1 && shares.iter().any(|share| share.paging.is_likely());
+        if is_paging {
+            workers.run(shares, |number, share| share.fetch(parts, of_share(number)));
+            score::wait_for(parts, rows);
+        }
+        workers.run(shares, |number, share| {
+            share.score(parts, &self.point, of_share(number), limit, is_paging);
         });
         self.gather(used);
     }

@@ -49,22 +49,47 @@ impl Share {
         }
     }
 
+    /// Asks the disk for the codes of `rows`, which [`Share::score`] is to count.
+    pub fn fetch(&mut self, parts: &[Part<'_>], rows: &[Wanted]) {
+        self.paging.watch_ahead(|| _ = fetch_all(codes_of(parts, rows), 0));
+    }
+
     /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
-    pub fn score(&mut self, parts: &[Part<'_>], point: &[f32], rows: &[Wanted], limit: f32) {
+    pub fn score(
+        &mut self,
+        parts: &[Part<'_>],
+        point: &[f32],
+        rows: &[Wanted],
+        limit: f32,
+        are_fetched: bool,
+    ) {
         self.set_query(parts, point);
         let Share { scorers, paging, count, bytes, scored, .. } = self;
-        let records = |part: u32| parts[part as usize].records;
         let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
         largest.watch(paging, rows.len(), |is_paging| {
-            if is_paging {
-                let live = rows.iter().filter(|one| records(one.part).is_live(one.row));
-                fetch_all(live.filter_map(|one| records(one.part).code(one.row)), 0);
+            if is_paging && !are_fetched {
+                fetch_all(codes_of(parts, rows), 0);
             }
             let (rows, code_bytes) = score_live(parts, scorers, rows, limit, scored);
             *count += rows;
             *bytes += code_bytes;
         });
     }
+}
+
+/// Those of the live `rows`.
+fn codes_of<'a>(parts: &[Part<'a>], rows: &[Wanted]) -> impl Iterator<Item = &'a [u8]> {
+    rows.iter().filter_map(|one| {
+        let records = parts[one.part as usize].records;
+        records.is_live(one.row).then(|| records.code(one.row))?
+    })
+}
+
+/// Returns once the codes of `rows` have come from the disk. A helper that waited would seem to have
+/// lost its core, and be moved to the caller's.
+pub(super) fn wait_for(parts: &[Part<'_>], rows: &[Wanted]) {
+    let ends = codes_of(parts, rows).flat_map(|code| [code.first(), code.last()]);
+    std::hint::black_box(ends.flatten().fold(0, |all, byte| all | byte));
 }
 
 /// Appends the live `rows` that are within `limit`. Returns how many it has scored, and their codes' bytes.

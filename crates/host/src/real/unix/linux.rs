@@ -81,7 +81,7 @@ pub fn collapse(bytes: &[u8]) {
 /// Says whether the `bytes` mapped from a file's `offset` are all cached, and if so moves them to
 /// the list that is evicted last.
 pub fn touch(path: &Path, offset: u64, bytes: &[u8]) -> bool {
-    let is_cached = uncached_runs(bytes) == 0;
+    let is_cached = uncached_runs(bytes).is_empty();
     // The first use marks a page, and the second promotes it.
     for _ in 0..if is_cached { 2 } else { 0 } {
         // Populating counts as a use of small pages only, and one read as a use of a huge one.
@@ -92,14 +92,14 @@ pub fn touch(path: &Path, offset: u64, bytes: &[u8]) -> bool {
     is_cached
 }
 
-/// How many separate stretches of mapped `bytes` are not in the page cache.
+/// The pages in each stretch of mapped `bytes` that is not in the page cache.
 #[allow(unsafe_code)]
-pub fn uncached_runs(bytes: &[u8]) -> usize {
+pub fn uncached_runs(bytes: &[u8]) -> Vec<usize> {
     let (start, len) = super::pages_of(bytes);
     let mut pages = vec![1u8; len.div_ceil(rustix::param::page_size())];
     // SAFETY: the range is mapped, and `pages` has the byte that the call writes for each page.
     unsafe { libc::mincore(start, len, pages.as_mut_ptr()) };
-    pages.chunk_by(|a, b| a & 1 == b & 1).filter(|run| run[0] & 1 == 0).count()
+    pages.chunk_by(|a, b| a & 1 == b & 1).filter(|run| run[0] & 1 == 0).map(<[u8]>::len).collect()
 }
 
 /// Gives this thread a tenth of the usual share, and stops it from interrupting another as it wakes.

@@ -11,6 +11,9 @@ use super::centroid::{Centroid, Shape, origin};
 /// The standard error of `<y, v>` for a unit vector `v`: `sqrt(1 - 2/π)`.
 const SIGN_ERROR: f32 = 0.603;
 
+/// The standard error of rounding to a whole number: `sqrt(1/12)`.
+const ROUNDING_ERROR: f32 = 0.2887;
+
 /// Tables and factors are rounded, so even a query that lies on a centroid has an error: that of a
 /// residual whose squared length is this share of the members'.
 const LEAST_RESIDUAL: f32 = 0.09;
@@ -21,9 +24,12 @@ pub(crate) struct PreparedQuery {
     metric: Metric,
     point: Vec<f32>,
     squared_length: f32,
+    length: f32,
     /// The point, rounded to multiples of `step`.
     bytes: Vec<i8>,
     step: f32,
+    /// The most that the rounding has moved it.
+    most_moved: f32,
     table: Table,
 }
 
@@ -70,6 +76,8 @@ impl PreparedQuery {
         self.squared_length = dense::dot(isa, point, point);
         self.bytes.resize(point.len(), 0);
         self.step = dense::quantize(isa, point, origin(point.len()), &mut self.bytes);
+        self.length = self.squared_length.sqrt();
+        self.most_moved = self.step / 2.0 * (point.len() as f32).sqrt();
         self.table.fill(isa, point);
     }
 
@@ -106,11 +114,11 @@ impl PreparedQuery {
         }
     }
 
-    /// Three standard errors of that distance, which come from rounding the point.
+    /// Three standard errors of that distance to a centroid of this `length`, which come from rounding the point.
     #[inline]
-    pub fn likely_rounding(&self, shape: &Shape) -> f32 {
+    pub fn likely_rounding(&self, shape: &Shape, length: f32) -> f32 {
         let times = if self.metric == Metric::Dot { 3.0 } else { 6.0 };
-        if shape.is_tight() { 0.0 } else { times * self.step * (shape.square / 12.0).sqrt() }
+        if shape.is_tight() { 0.0 } else { times * ROUNDING_ERROR * self.step * length }
     }
 
     /// The distance with no rounding of the point. The codes of the records next to a centroid claim
@@ -129,23 +137,30 @@ impl PreparedQuery {
     #[inline]
     pub fn least_distance(&self, shape: &Shape, distance: f32, radius: f32) -> f32 {
         let length = shape.square.sqrt();
-        // The product with a centroid of bytes is that of a point whose values are up to half a step off.
-        let half_step = if shape.is_tight() { 0.0 } else { self.step / 2.0 };
-        let rounding = half_step * (self.width() as f32).sqrt() * length;
+        if self.metric != Metric::Cosine || shape.is_tight() {
+            return self.least_distance_in_ball(shape, length, distance, radius);
+        }
+        // On a sphere the records lie in a cap, and angles obey the triangle inequality.
+        let cosine = |square: f32| (1.0 + shape.square - square) / (2.0 * length);
+        let sine = |cosine: f32| (1.0 - cosine * cosine).max(0.0).sqrt();
+        let [query, edge] = [distance - 2.0 * self.most_moved * length, radius * radius]
+            .map(|it| cosine(it).clamp(-1.0, 1.0));
+        if query < edge { 2.0 - 2.0 * (query * edge + sine(query) * sine(edge)) } else { 0.0 }
+    }
+
+    /// The same for a centroid of this `length`, with no regard for a sphere, and so more quickly.
+    #[inline]
+    pub fn least_distance_in_ball(
+        &self,
+        shape: &Shape,
+        length: f32,
+        distance: f32,
+        radius: f32,
+    ) -> f32 {
+        // The product with a centroid of bytes is that of the rounded point.
+        let rounding = if shape.is_tight() { 0.0 } else { self.most_moved * length };
         let least = match self.metric {
-            Metric::Dot => distance - rounding - self.squared_length.sqrt() * radius,
-            // On a sphere the records lie in a cap, and angles obey the triangle inequality.
-            Metric::Cosine if !shape.is_tight() => {
-                let cosine = |square: f32| (1.0 + shape.square - square) / (2.0 * length);
-                let sine = |cosine: f32| (1.0 - cosine * cosine).max(0.0).sqrt();
-                let [query, edge] = [distance - 2.0 * rounding, radius * radius]
-                    .map(|it| cosine(it).clamp(-1.0, 1.0));
-                if query < edge {
-                    2.0 - 2.0 * (query * edge + sine(query) * sine(edge))
-                } else {
-                    0.0
-                }
-            }
+            Metric::Dot => distance - rounding - self.length * radius,
             _ => ((distance - 2.0 * rounding).max(0.0).sqrt() - radius).max(0.0).powi(2),
         };
         if least.is_finite() { least } else { f32::NEG_INFINITY }

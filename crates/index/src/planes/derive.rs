@@ -104,6 +104,7 @@ impl Maker {
             first_group: first_group as u32,
             groups: (self.groups - first_group) as u32,
             radius: leaf.radius()?,
+            length: leaf.centroid.shape.square.sqrt(),
             unknown: lifter.unknown,
             rounded: lifter.rounded,
             typical,

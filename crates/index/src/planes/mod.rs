@@ -50,6 +50,8 @@ pub(crate) struct PlanedLeaf {
     pub groups: u32,
     /// As [`crate::leaves::Leaf::radius`].
     pub radius: f32,
+    /// Its centroid's.
+    pub length: f32,
     /// Lifts are partly estimated from the signs. This is the length of the vector whose product they estimate.
     pub unknown: f32,
     /// The length of the vector whose rounding is in its rows' [`Tail`]s.

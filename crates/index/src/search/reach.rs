@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Metric;
 use cellsync_kernels::planes::Query;
-use cellsync_kernels::{Isa, dense, prefetch};
+use cellsync_kernels::{Isa, dense, prefetch, prefetch_start};
 
 use super::rerank::WIDEST_MARGIN;
 use super::scope::Scope;
@@ -105,6 +105,8 @@ pub(super) struct Planed<'a> {
     pub reaches: Vec<Reach>,
     /// One for each line.
     pub is_tested: Vec<bool>,
+    /// The distances and positions of the leaves that the planes answer for, nearest first.
+    pub distances: Vec<(f32, u32)>,
 }
 
 impl<'a> Planed<'a> {
@@ -118,9 +120,12 @@ impl<'a> Planed<'a> {
     ) -> Planed<'a> {
         let (planes, leaves) = (&*cover.planes, &scope.part.branches[branch as usize].leaves);
         let mut reaches = vec![Reach::NONE; planes.leaves.len()];
+        prefetch(&planes.leaves);
         let error = WIDEST_MARGIN * COSINE_ERROR / (scope.query.width() as f32).sqrt();
         let most_rounding = query.prepared.most_rounding();
         for ((leaf, Leaf { centroid, .. }), place) in (0..).zip(leaves).zip(cover.places(leaves)) {
+            let farther = leaves.get(leaf as usize + 2 * CENTROIDS_AHEAD);
+            farther.inspect(|&farther| prefetch_start(std::slice::from_ref(farther)));
             let later = leaves.get(leaf as usize + CENTROIDS_AHEAD);
             later.inspect(|later| prefetch(&later.centroid.coordinates));
             let position = LeafPosition { branch, leaf };
@@ -139,19 +144,29 @@ impl<'a> Planed<'a> {
             }
             lacking.extend((change == Change::Delta).then_some(Portion::delta(position)));
             // The error of a lift adds to that of the test, which is at least that of all the signs.
+            // The slack is no less than `error * (sqrt(1 + unknown²) - 1)`.
             let unknown = query.pull * planed.unknown * query.reciprocal;
             reaches[at] = Reach {
                 distance,
-                rounding: scope.query.likely_rounding(shape),
-                bound: scope.query.least_distance(shape, distance, planed.radius),
-                slack: error * ((1.0 + unknown * unknown).sqrt() - 1.0),
+                rounding: scope.query.likely_rounding(shape, planed.length),
+                bound: scope.query.least_distance_in_ball(
+                    shape,
+                    planed.length,
+                    distance,
+                    planed.radius,
+                ),
+                slack: error * unknown * (unknown / 2.0).min(1.0),
                 terms,
                 leaf,
             };
         }
         scope.count_measured(leaves.len());
         let is_tested = vec![false; planes.groups.len()];
-        Planed { planes, branch, query: number, reaches, is_tested }
+        let answered = (0..).zip(&reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
+        let mut distances = Vec::with_capacity(reaches.len());
+        distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
+        distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        Planed { planes, branch, query: number, reaches, is_tested, distances }
     }
 
     /// Whether a leaf may have a hit that is yet to be tested.

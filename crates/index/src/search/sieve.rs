@@ -7,6 +7,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
+use itertools::Itertools;
 
 use super::reach::{Centred, Planed};
 use super::scope::Scope;
@@ -55,8 +56,8 @@ pub(super) struct Sieve<'a> {
     /// The query, for each centre.
     pub queries: Vec<Centred<'a>>,
     pub branches: Vec<Planed<'a>>,
-    /// The distances and positions of the nearest leaves, nearest first.
-    nearest: Vec<(f32, u32, u32)>,
+    /// The nearest leaves, nearest first.
+    nearest: Vec<LeafAt>,
     /// How many rounds there have been, not counting a scouting one.
     rounds: usize,
     has_scouted: bool,
@@ -104,17 +105,14 @@ impl<'a> Sieve<'a> {
     }
 
     fn find_nearest(&mut self) {
-        self.nearest.reserve(self.leaf_count());
-        for (branch, planed) in (0..).zip(&self.branches) {
-            let leaves = (0..).zip(&planed.reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
-            self.nearest.extend(leaves.map(|(leaf, reach)| (reach.distance, branch, leaf)));
-        }
-        let most = NEAREST_LEAVES[NEAREST_LEAVES.len() - 1];
-        if self.nearest.len() > most {
-            self.nearest.select_nth_unstable_by(most, |a, b| a.0.total_cmp(&b.0));
-            self.nearest.truncate(most);
-        }
-        self.nearest.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let each = self.branches.iter().enumerate().map(|(branch, planed)| {
+            planed
+                .distances
+                .iter()
+                .map(move |&(distance, leaf)| (distance, (branch, leaf as usize)))
+        });
+        let nearest = each.kmerge_by(|a, b| a.0 < b.0).map(|(_, leaf)| leaf);
+        self.nearest = nearest.take(NEAREST_LEAVES[NEAREST_LEAVES.len() - 1]).collect();
     }
 
     pub fn is_done(&self) -> bool {
@@ -156,8 +154,8 @@ impl<'a> Sieve<'a> {
     fn next_nearest(&self, limit: f32) -> Sample {
         let taken = self.rounds.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
         let next = self.nearest.iter().take(NEAREST_LEAVES[self.rounds]).skip(taken);
-        let next = next.map(|&(_, branch, leaf)| (branch as usize, leaf as usize));
-        let leaves = next.filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
+        let leaves =
+            next.copied().filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
         Sample { leaves: leaves.collect(), stride: 1 }
     }
 

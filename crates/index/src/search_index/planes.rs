@@ -16,7 +16,8 @@ const LEAST_ROWS: usize = 20_000;
 /// About how many rows get their planes in one step.
 const STEP_ROWS: usize = 250_000;
 
-/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else.
+/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else,
+/// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
 
 impl SearchIndex {
@@ -58,7 +59,8 @@ impl SearchIndex {
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
         let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
         let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
-        if bytes > 0 && disk.cache_bytes() < bytes + SPARED_BYTES {
+        let spared = || SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
+        if bytes > 0 && disk.cache_bytes() < bytes + spared() {
             due.retain(|&at| branches[at].cover.is_some());
         }
         due

@@ -9,8 +9,8 @@ use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 use cellsync_kernels::{Isa, dense};
 
 use super::memory::Lines;
-use super::{Centres, Groups, PlanedLeaf, Planes, Tail, slot_bytes};
-use crate::leaves::{Branch, Centroid, Leaf};
+use super::{Groups, PlanedLeaf, Planes, Tail, slot_bytes};
+use crate::leaves::{Centroid, Leaf};
 use crate::records::{Records, Row};
 
 /// A live row's code in its leaf.
@@ -22,24 +22,23 @@ struct Code<'a> {
 }
 
 impl Planes {
-    /// Those of a branch's live rows, unless one of its leaves is damaged.
-    pub fn derive(branch: &Branch, centres: &Centres, records: &Records) -> Option<Planes> {
+    /// Those of the live rows of some `leaves`, unless one is damaged.
+    pub fn derive(leaves: &[Leaf], centre: Arc<[f32]>, records: &Records) -> Option<Planes> {
         let space = records.anchors().space();
-        let (width, mut middle) = (space.width(), vec![0.0; space.width()]);
-        fetch_all(branch.leaves.iter().flat_map(|leaf| &leaf.blobs).map(|blob| &blob[..]), 0);
+        let width = space.width();
+        fetch_all(leaves.iter().flat_map(|leaf| &leaf.blobs).map(|blob| &blob[..]), 0);
         // The leaves are read twice, so a check after both wouldn't vouch for the first reading.
-        if !branch.leaves.iter().all(|leaf| leaf.learn_radius(records)) {
+        if !leaves.iter().all(|leaf| leaf.learn_radius(records)) {
             return None;
         }
-        let codes = Vec::from_iter(branch.leaves.iter().map(|leaf| live_codes(leaf, records)));
+        let codes = Vec::from_iter(leaves.iter().map(|leaf| live_codes(leaf, records)));
         let groups: usize = codes.iter().map(|codes| codes.len().div_ceil(GROUP_ROWS)).sum();
         let lines = groups.div_ceil(GROUPS);
         let code_lines = lines * LINE_ROWS * slot_bytes(width) / size_of::<Line>();
-        branch.centroid.decode(&mut middle);
         let mut maker = Maker {
             metric: space.metric(),
             planes: Planes {
-                centre: centres.nearest(&middle),
+                centre,
                 leaves: Vec::with_capacity(codes.len()),
                 groups: vec![Groups::default(); lines],
                 memory: Lines::zeroed(width * (lines | 1) + code_lines),
@@ -50,7 +49,7 @@ impl Planes {
             groups: 0,
         };
         maker.centre.fill(Isa::best(), &maker.planes.centre);
-        for (leaf, codes) in branch.leaves.iter().zip(&codes) {
+        for (leaf, codes) in leaves.iter().zip(&codes) {
             maker.add(leaf, codes)?;
             // This comes last, since a page may fail as it is read.
             leaf.learn_radius(records).then_some(())?;

@@ -3,8 +3,8 @@
 //! [`Planes`] are derived from checked leaves and kept on the heap, so they have no format and a search
 //! needn't check them. They never change. A branch's [`Cover`] says which of its leaves have since.
 //!
-//! Planes are tested against the query less a *centre* `m`, since what all records share tells none
-//! apart. With `u = query - pull * m`, the distance of a row `r` from a centroid `c` is
+//! Planes are tested against the query less a *centre* `m`, since an offset that all records share
+//! tells none apart. With `u = query - pull * m`, the distance of a row `r` from a centroid `c` is
 //!
 //! ```text
 //! distance(query, c) + pull * lift - stretch * <u, r>
@@ -13,6 +13,7 @@
 //! The row's *lift* doesn't depend on the query. Under dot, `pull` makes `u` shortest and `stretch` is
 //! 1. Otherwise they are 1 and 2. So a hit needs a least cosine between `u` and `r`.
 
+mod centred;
 mod centres;
 mod cover;
 mod derive;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use cellsync_kernels::planes::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, row_bytes};
 
+pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
 pub(crate) use self::cover::{Change, Cover};
 use self::memory::Lines;

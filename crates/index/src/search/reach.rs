@@ -1,63 +1,17 @@
 //! What one query makes of a branch's planes: how well a row of each leaf must line up with it to be a hit.
 
-use std::sync::Arc;
+use cellsync_kernels::{prefetch, prefetch_start};
 
-use cellsync_codec::Metric;
-use cellsync_kernels::planes::Query;
-use cellsync_kernels::{Isa, dense, prefetch, prefetch_start};
-
-use super::rerank::WIDEST_MARGIN;
 use super::scope::Scope;
 use super::unscanned::Portion;
 use crate::leaves::{CodeTerms, Leaf, LeafPosition};
-use crate::planes::{Change, Cover, Planes};
+use crate::planes::{Centred, Change, Cover, Planes};
 
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 4;
 
-/// The standard error of a cosine that is estimated from all the signs, times the root of the width: `sqrt(π/2 - 1)`.
-const COSINE_ERROR: f32 = 0.756;
-
 /// Five standard errors of a product with a vector that was rounded to bytes, as a share of its length.
 const MOST_ROUNDING: f32 = 0.05;
-
-/// The query, less some of a centre. See [`crate::planes`].
-pub(super) struct Centred<'a> {
-    pub centre: &'a Arc<[f32]>,
-    pub prepared: Query,
-    pub pull: f32,
-    /// One over its length.
-    reciprocal: f32,
-}
-
-impl<'a> Centred<'a> {
-    pub fn new(scope: &Scope<'_>, centre: &'a Arc<[f32]>) -> Centred<'a> {
-        let (isa, point) = (Isa::best(), scope.query.point());
-        let pull = match scope.query.metric() {
-            // A group knows only its least lift, which says nothing if it is turned round.
-            Metric::Dot => Some(dense::dot(isa, point, centre) / dense::dot(isa, centre, centre))
-                .filter(|pull| pull.is_finite())
-                .map_or(0.0, |pull| pull.max(0.0)),
-            _ => 1.0,
-        };
-        let point = Vec::from_iter(point.iter().zip(centre.iter()).map(|(q, m)| q - pull * m));
-        let mut prepared = Query::default();
-        prepared.fill(isa, &point);
-        let reciprocal = dense::dot(isa, &point, &point).sqrt().recip();
-        Centred { centre, prepared, pull, reciprocal }
-    }
-
-    /// The least cosine with it that a hit has, given [`Reach::least_distance_and_slack`] and a group's bounds.
-    #[inline(always)]
-    pub fn least_cosine(
-        &self,
-        [distance, slack]: [f32; 2],
-        [lift, reciprocal]: [f32; 2],
-        limit: f32,
-    ) -> f32 {
-        (distance + self.pull * lift - limit) * reciprocal * self.reciprocal - slack
-    }
-}
 
 /// A leaf of the planes, as one query sees it.
 #[derive(Clone, Copy, Debug)]
@@ -121,7 +75,6 @@ impl<'a> Planed<'a> {
         let (planes, leaves) = (&*cover.planes, &scope.part.branches[branch as usize].leaves);
         let mut reaches = vec![Reach::NONE; planes.leaves.len()];
         prefetch(&planes.leaves);
-        let error = WIDEST_MARGIN * COSINE_ERROR / (scope.query.width() as f32).sqrt();
         let most_rounding = query.prepared.most_rounding();
         for ((leaf, Leaf { centroid, .. }), place) in (0..).zip(leaves).zip(cover.places(leaves)) {
             let farther = leaves.get(leaf as usize + 2 * CENTROIDS_AHEAD);
@@ -143,9 +96,6 @@ impl<'a> Planed<'a> {
                 continue;
             }
             lacking.extend((change == Change::Delta).then_some(Portion::delta(position)));
-            // The error of a lift adds to that of the test, which is at least that of all the signs.
-            // The slack is no less than `error * (sqrt(1 + unknown²) - 1)`.
-            let unknown = query.pull * planed.unknown * query.reciprocal;
             reaches[at] = Reach {
                 distance,
                 rounding: scope.query.likely_rounding(shape, planed.length),
@@ -155,7 +105,7 @@ impl<'a> Planed<'a> {
                     distance,
                     planed.radius,
                 ),
-                slack: error * unknown * (unknown / 2.0).min(1.0),
+                slack: query.slack(planed),
                 terms,
                 leaf,
             };

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
 use itertools::Itertools;
 
-use super::reach::{Centred, Planed};
+use super::reach::Planed;
 use super::scope::Scope;
 use super::sift::Sifting;
 use super::unscanned::Portion;
 use super::workers::Workers;
+use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
 /// limit. The last round takes all the rest in the order of memory.
@@ -83,7 +84,7 @@ impl<'a> Sieve<'a> {
             let centre = &cover.planes.centre;
             let known = queries.iter().position(|query| Arc::ptr_eq(query.centre, centre));
             let query = known.unwrap_or_else(|| {
-                queries.push(Centred::new(scope, centre));
+                queries.push(Centred::new(scope.query, centre));
                 queries.len() - 1
             });
             jobs.push((at, cover, query));

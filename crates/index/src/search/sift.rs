@@ -7,13 +7,13 @@ use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, prefetch};
 
 use super::blocks::Harvest;
-use super::reach::{Centred, Planed};
+use super::reach::Planed;
 use super::rerank::{Candidate, WIDEST_MARGIN};
 use super::scope::Scope;
 use super::sieve::{Place, Sieve};
 use super::traffic::Stage;
 use crate::filter::Selection;
-use crate::planes::{Groups, Tail, slot_bytes};
+use crate::planes::{Centred, Groups, Tail, slot_bytes};
 
 /// How many lines are counted together.
 const BATCH_LINES: usize = 32;

@@ -34,11 +34,13 @@ impl SearchIndex {
             rows += self.rows_of(&self.tree.branches[at]);
             has_room
         });
-        let centres = self.centres();
+        let centres = self.centres(records);
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
-        let derived: Vec<_> =
-            due.par_iter().map(|&at| Planes::derive(&branches[at], &centres, records)).collect();
+        let derived: Vec<_> = due
+            .par_iter()
+            .map(|&at| Planes::derive(&branches[at].leaves, centres.of(&branches[at]), records))
+            .collect();
         for (at, planes) in due.into_iter().zip(derived) {
             let is_intact = planes.is_some();
             self.tree.cover(at, planes.map(Cover::new));
@@ -71,11 +73,11 @@ impl SearchIndex {
     }
 
     /// Those of the planes that there are, unless the index has doubled since they were chosen.
-    fn centres(&mut self) -> Arc<Centres> {
+    fn centres(&mut self, records: &Records) -> Arc<Centres> {
         let (tree, rows) = (&self.tree, self.tree.totals.rows);
         let has_planes = tree.branches.iter().any(|branch| branch.cover.is_some());
         self.centres.take_if(|centres| !has_planes || rows > 2 * centres.rows);
-        let choose = || Arc::new(Centres::choose(tree.width(), &tree.branches, rows));
+        let choose = || Arc::new(Centres::choose(&tree.branches, records, rows));
         self.centres.get_or_insert_with(choose).clone()
     }
 }

@@ -8,9 +8,9 @@
 use std::f64::consts::{FRAC_1_SQRT_2, FRAC_2_PI, PI};
 use std::sync::OnceLock;
 
-use super::{GROUP_ROWS, GROUPS, MOST_PLANES, STEP, Test};
+use super::{GROUPS, LINE_ROWS, MOST_PLANES, STEP, Test};
 use crate::Isa;
-use crate::simd::dispatch;
+use crate::simd::{LANES, Simd, dispatch};
 
 /// Cosines from 0 to 1 fall into this many bins.
 pub const BINS: usize = 128;
@@ -18,8 +18,8 @@ pub const BINS: usize = 128;
 /// The numbers of planes that a test may read, with none as the first.
 const STEPS: usize = MOST_PLANES / STEP + 1;
 
-/// Costs count this many parts of a cache line.
-const PARTS: u32 = 32;
+/// The numbers of planes that a plan chooses among, which fill one vector.
+const CHOICES: [u8; LANES] = [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, 248];
 
 /// A survivor costs as much as this many lines of planes: its row, and the look-up of its page.
 const SURVIVOR_LINES: f64 = 2.0;
@@ -57,22 +57,22 @@ impl Risk {
     }
 }
 
-/// By step: the cost of a full group's unrelated survivors.
+/// For each of the [`CHOICES`], what an unrelated row is expected to cost as a survivor, in cache lines.
 #[derive(Clone, Copy, Debug)]
 #[repr(align(64))]
-struct Costs([u16; STEPS]);
+struct Costs([f32; LANES]);
 
-/// The tests for one width and one risk. They hold whether a cosine was worked out from a row's
-/// length, or from its estimate by [`length_per_scale`], or from anything longer than either.
+/// The tests for one width and one risk. They hold for a cosine that was worked out from a row's
+/// estimated length ([`length_per_scale`]), or from anything longer.
 #[derive(Debug)]
 pub struct Table {
     /// By step and bin.
     allowed: [[u8; BINS]; STEPS],
-    /// By bin, and then none for a closed group.
-    costs: [Costs; BINS + 1],
+    /// By bin.
+    costs: [Costs; BINS],
     /// By bin and step.
     passing: [[f32; STEPS]; BINS],
-    /// By bin: the cheapest step for a line of such groups, and its cost in lines.
+    /// By bin: the cheapest number of planes for a line of such groups, and its cost in lines.
     cheapest: [(u8, f32); BINS],
 }
 
@@ -101,8 +101,8 @@ impl Table {
     /// the survivors cost, in cache lines. Scanning 512 codes in blocks costs `width + 32`.
     #[inline]
     pub fn cheapest(&self, bin: u8) -> (usize, f32) {
-        let (step, lines) = self.cheapest[usize::from(bin)];
-        (usize::from(step) * STEP, lines)
+        let (planes, lines) = self.cheapest[usize::from(bin)];
+        (planes.into(), lines)
     }
 
     /// Sets the cheapest `planes` and `allowed` for the `open` rows of `test`, given each group's bin.
@@ -115,31 +115,24 @@ impl Table {
 }
 
 #[inline(always)]
-fn plan<S>(_: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
-    let (mut places, mut groups, mut rows) = ([0; GROUPS], 0, 0);
-    for ((place, bin), open) in places.iter_mut().zip(bins).zip(test.open.0) {
-        *place = if open == 0 { BINS as u8 } else { bin % BINS as u8 };
-        (groups, rows) = (groups + u32::from(open != 0), rows + open.count_ones());
+fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+    let mut rows = [0.0; GROUPS];
+    for (rows, open) in rows.iter_mut().zip(test.open.0) {
+        *rows = open.count_ones() as f32;
     }
-    let mut sums = [0_u16; STEPS];
-    for place in places {
-        for (sum, cost) in sums.iter_mut().zip(&table.costs[usize::from(place)].0) {
-            *sum += cost;
-        }
+    let mut sums = [s.load(&CHOICES.map(f32::from)), s.splat(0.0)];
+    for (group, (&bin, rows)) in bins.iter().zip(rows).enumerate() {
+        let costs = s.load(&table.costs[usize::from(bin) % BINS].0);
+        sums[group % 2] = s.mul_add(costs, s.splat(rows), sums[group % 2]);
     }
-    // The sums are for full groups, so the planes' cost is scaled up to match.
-    let full = groups * GROUP_ROWS as u32;
-    let per_step = STEP as u32 * PARTS * full;
-    let mut least = u32::MAX;
-    for (step, sum) in (0..).zip(sums) {
-        least = least.min((u32::from(sum) * rows + step * per_step) * STEPS as u32 + step);
-    }
-    let step = least as usize % STEPS;
-    test.planes = (step * STEP) as u8;
+    let lines = s.add(sums[0], sums[1]);
+    let least = s.least(lines);
+    test.planes = CHOICES[s.at_most(lines, s.splat(least)).trailing_zeros() as usize];
+    let of_bins = &table.allowed[usize::from(test.planes) / STEP];
     for (allowed, &bin) in test.allowed.iter_mut().zip(bins) {
-        *allowed = table.allowed[step][usize::from(bin) % BINS];
+        *allowed = of_bins[usize::from(bin) % BINS];
     }
-    least / STEPS as u32 / (PARTS * full).max(1)
+    least as u32
 }
 
 /// The chance that a standard normal value is over `x`.
@@ -213,18 +206,24 @@ fn cumulants(width: f64, magnitudes: &[f64], cosine: f64) -> Vec<Cumulants> {
     all
 }
 
-/// How much to lower the risk at `width`. The rotation's rounds cover a power of two at the front,
-/// the middle and the back, and mix sparse vectors poorly where those overlap little.
+/// How many times more standard deviations to allow at `width`, since the rotation is not quite uniform.
+///
+/// Its rounds cover a power of two at the front, the middle and the back. Those overlap little in a
+/// width of over one and a half times that, and in 192 the middle is the front. Sparse vectors then
+/// mix poorly. `tests/plane_risk.rs` holds every width to its risk.
 fn caution(width: usize) -> f64 {
-    if 2 * width > 3 << width.ilog2() { 8.0 } else { 1.0 }
+    match width.saturating_sub(3 << (width.ilog2() - 1)) {
+        0 if width != 192 => 1.02,
+        over => 1.1 + over as f64 / 1500.0,
+    }
 }
 
 /// For each count, the chance of at most as many heads in `tosses`.
-fn at_most_heads(tosses: usize) -> Vec<f64> {
-    let (mut exactly, mut sum) = (libm::exp2(-(tosses as f64)), 0.0);
+fn at_most_heads(tosses: usize, chance: f64) -> Vec<f64> {
+    let (mut exactly, mut sum) = (libm::pow(1.0 - chance, tosses as f64), 0.0);
     Vec::from_iter((0..=tosses).map(|heads| {
         sum += exactly;
-        exactly *= (tosses - heads) as f64 / (heads + 1) as f64;
+        exactly *= (tosses - heads) as f64 / (heads + 1) as f64 * chance / (1.0 - chance);
         sum
     }))
 }
@@ -235,13 +234,14 @@ fn tables(width: usize) -> Vec<Table> {
         Vec::from_iter(ranks.map(|rank| quantile((rank as f64 + 0.5) / (2 * width) as f64)));
     let of_bin = |bin| cumulants(width as f64, &magnitudes, bin as f64 / BINS as f64);
     let by_bin = Vec::from_iter((0..BINS).map(of_bin));
-    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP)));
+    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP, 0.5)));
+    let leaning = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP, env("PP", 0.5))));
     Vec::from_iter(Risk::ALL.map(|risk| {
-        let z = quantile(f64::from(risk.chance()) / caution(width));
+        let z = quantile(risk.chance().into()) * caution(width);
         // Steps past the width pass every row, so they are never the cheapest.
         let mut table = Table {
             allowed: [[u8::MAX; BINS]; STEPS],
-            costs: [Costs([0; STEPS]); BINS + 1],
+            costs: [Costs([0.0; LANES]); BINS],
             passing: [[1.0; STEPS]; BINS],
             cheapest: [(0, f32::INFINITY); BINS],
         };
@@ -253,16 +253,17 @@ fn tables(width: usize) -> Vec<Table> {
                 table.allowed[step][bin] = allowed as u8;
                 table.passing[bin][step] = heads[step][allowed] as f32;
             }
-            for step in 0..STEPS {
-                let group =
-                    f64::from(table.passing[bin][step]) * GROUP_ROWS as f64 * SURVIVOR_LINES;
-                table.costs[bin].0[step] = (group * f64::from(PARTS)).round() as u16;
-                let lines = ((step * STEP) as f64 + group * GROUPS as f64) as f32;
+            for (cost, planes) in table.costs[bin].0.iter_mut().zip(CHOICES) {
+                let step = usize::from(planes) / STEP;
+                let allowed = usize::from(table.allowed[step][bin].min(planes));
+                *cost = (leaning[step][allowed] * env("SL", SURVIVOR_LINES)) as f32;
+                let lines = f32::from(planes) + *cost * LINE_ROWS as f32;
                 if lines < table.cheapest[bin].1 {
-                    table.cheapest[bin] = (step as u8, lines);
+                    table.cheapest[bin] = (planes, lines);
                 }
             }
         }
         table
     }))
 }
+fn env(n: &str, d: f64) -> f64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

@@ -154,12 +154,13 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
                 };
                 planes as f32 + 2.0 * (0..16).map(rows).sum::<f32>()
             };
-            let cheapest = (0..=width.min(248)).step_by(8).map(cost).fold(f32::MAX, f32::min);
+            let choices = [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, 248];
+            let cheapest = choices.into_iter().map(cost).fold(f32::MAX, f32::min);
             for &isa in Isa::supported() {
                 let mut test = Test { open, ..Test::default() };
                 let lines = table.plan(isa, &bins, &mut test);
                 assert!(
-                    cost(test.planes.into()) <= cheapest + 0.5
+                    cost(test.planes.into()) <= cheapest + 0.01
                         && (lines as f32 - cheapest).abs() < 1.5
                 );
                 assert_eq!(test.allowed, bins.map(|bin| table.allowed(test.planes.into(), bin)));

@@ -42,6 +42,21 @@ pub fn count(
     tests: &[Test],
     survivors: &mut Vec<u32>,
 ) {
+    count_while(isa, query, (planes, stride), tests, survivors, &mut || {});
+}
+
+/// [`count`], with a call of `meanwhile` for every eight lines of planes.
+///
+/// Counting takes a third as long as fetching, and a core that runs in order does nothing else while it
+/// waits. So a few hundred cycles of other work in each call are free.
+pub fn count_while(
+    isa: Isa,
+    query: &Query,
+    (planes, stride): (&[Line], usize),
+    tests: &[Test],
+    survivors: &mut Vec<u32>,
+    meanwhile: &mut dyn FnMut(),
+) {
     // A query that was never filled has no width, and then no test may read a plane.
     let lines = planes.len().saturating_sub(query.width().saturating_sub(1).saturating_mul(stride));
     let planes = &Planes { query, planes, stride };
@@ -51,7 +66,7 @@ pub fn count(
             assert!(read.is_multiple_of(STEP) && read <= query.largest.len());
             assert!((test.line as usize) < lines);
         }
-        dispatch!(isa, count_batch(planes: &Planes<'_>, tests: &[Test], survivors: &mut Vec<u32>));
+        dispatch!(isa, count_batch(planes: &Planes<'_>, tests: &[Test], survivors: &mut Vec<u32>, meanwhile: &mut dyn FnMut()));
     }
 }
 
@@ -77,7 +92,13 @@ struct Counters<const BITS: usize> {
 }
 
 #[inline(always)]
-fn count_batch<S: Bits>(s: S, planes: &Planes<'_>, tests: &[Test], survivors: &mut Vec<u32>) {
+fn count_batch<S: Bits>(
+    s: S,
+    planes: &Planes<'_>,
+    tests: &[Test],
+    survivors: &mut Vec<u32>,
+    meanwhile: &mut dyn FnMut(),
+) {
     let mut most = [0; GROUPS];
     for test in tests {
         for (most, allowed) in most.iter_mut().zip(test.allowed) {
@@ -85,9 +106,9 @@ fn count_batch<S: Bits>(s: S, planes: &Planes<'_>, tests: &[Test], survivors: &m
         }
     }
     match most.into_iter().max() {
-        Some(..16) => count_in::<S, 4>(s, planes, tests, survivors),
-        Some(16..64) => count_in::<S, 6>(s, planes, tests, survivors),
-        _ => count_in::<S, 8>(s, planes, tests, survivors),
+        Some(..16) => count_in::<S, 4>(s, planes, tests, survivors, meanwhile),
+        Some(16..64) => count_in::<S, 6>(s, planes, tests, survivors, meanwhile),
+        _ => count_in::<S, 8>(s, planes, tests, survivors, meanwhile),
     }
 }
 
@@ -97,6 +118,7 @@ fn count_in<S: Bits, const BITS: usize>(
     planes: &Planes<'_>,
     tests: &[Test],
     survivors: &mut Vec<u32>,
+    meanwhile: &mut dyn FnMut(),
 ) {
     let mut rounds = [MaybeUninit::uninit(); BATCH * MOST_PLANES / STEP + AHEAD];
     let rounds = list_rounds(tests, &mut rounds);
@@ -131,6 +153,7 @@ fn count_in<S: Bits, const BITS: usize>(
             }
             // SAFETY: only a test with planes has rounds, and its counters were written above.
             unsafe { counters[usize::from(test) % BATCH].assume_init_mut() }.add(s, lines, &flips);
+            meanwhile();
         }
     }
 

@@ -25,9 +25,9 @@ mod x86;
 
 use bytemuck::{Pod, Zeroable};
 
-pub use self::count::{Test, count};
+pub use self::count::{Test, count, count_while};
 pub use self::layout::{row_bytes, row_factors, write_line, write_rows};
-pub use self::products::products;
+pub use self::products::{Products, products};
 pub use self::query::Query;
 pub use self::table::{BINS, Risk, Table, bin, length_per_scale};
 

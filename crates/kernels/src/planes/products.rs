@@ -1,16 +1,87 @@
 //! The products of scattered rows' signs with a query.
 
+use std::array::from_fn;
+
 use super::bits::Bits;
 use super::{Query, row_bytes};
 use crate::Isa;
-use crate::cache::prefetch_at;
+use crate::cache::{prefetch, prefetch_at};
 use crate::simd::dispatch;
 
 /// How many rows are fetched ahead.
 const AHEAD: usize = if cfg!(target_arch = "aarch64") { 8 } else { 24 };
 
-/// Replaces `out` with `<y, query>` for each of the `chosen` rows, where `y` is its signs as ±1.
-/// Rows lie `stride` bytes apart. It fetches them ahead, so their factors are then in the cache.
+/// Gives `<y, query>` for some chosen rows, where `y` is a row's signs as ±1, four rows at a time.
+/// It fetches the rows ahead, so their factors are then in the cache.
+#[derive(Debug)]
+pub struct Products<'a> {
+    isa: Isa,
+    query: &'a Query,
+    rows: &'a [u8],
+    stride: usize,
+    /// Those that are left. Each lies within `rows`.
+    chosen: &'a [u32],
+    is_one_line_each: bool,
+}
+
+impl<'a> Products<'a> {
+    /// Starts on the `chosen` of some `rows`, which lie `stride` bytes apart.
+    pub fn new(
+        isa: Isa,
+        query: &'a Query,
+        rows: &'a [u8],
+        stride: usize,
+        chosen: &'a [u32],
+    ) -> Self {
+        let bytes = row_bytes(query.width());
+        if let Some(last) = chosen.iter().copied().reduce(u32::max) {
+            assert!(rows[(last as usize).saturating_mul(stride)..].len() >= bytes);
+        }
+        let is_one_line_each = bytes <= 64 && (stride | rows.as_ptr().addr()).is_multiple_of(64);
+        let products = Products { isa, query, rows, stride, chosen, is_one_line_each };
+        products.fetch(&chosen[..AHEAD.min(chosen.len())]);
+        products
+    }
+
+    #[inline(always)]
+    fn fetch(&self, chosen: &[u32]) {
+        let starts = chosen.iter().map(|&row| row as usize * self.stride);
+        if self.is_one_line_each {
+            return starts.for_each(|start| prefetch_at(self.rows, start));
+        }
+        starts.for_each(|start| prefetch(&self.rows[start..][..row_bytes(self.query.width())]));
+    }
+}
+
+impl<'a> Iterator for Products<'a> {
+    /// One to four rows, and their products.
+    type Item = (&'a [u32], [f32; 4]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        match self.chosen.get(AHEAD..AHEAD + 4) {
+            Some(later) => self.fetch(later),
+            None => self.fetch(self.chosen.get(AHEAD..).unwrap_or_default()),
+        }
+        let padded;
+        let (rows, four) = match self.chosen.first_chunk() {
+            Some(four) => (&four[..], four),
+            None => {
+                let last = *self.chosen.last()?;
+                padded = from_fn(|at| self.chosen.get(at).copied().unwrap_or(last));
+                (self.chosen, &padded)
+            }
+        };
+        self.chosen = &self.chosen[rows.len()..];
+        let products = &*self;
+        Some((
+            rows,
+            dispatch!(self.isa, multiply(products: &Products<'_>, four: &[u32; 4]) -> [f32; 4]),
+        ))
+    }
+}
+
+/// Replaces `out` with all the [`Products`] of the `chosen` rows.
 pub fn products(
     isa: Isa,
     query: &Query,
@@ -19,52 +90,30 @@ pub fn products(
     chosen: &[u32],
     out: &mut Vec<f32>,
 ) {
-    out.resize(chosen.len().next_multiple_of(4), 0.0);
-    let fours = out.as_chunks_mut().0;
-    dispatch!(isa, by_fours(query: &Query, rows: &[u8], stride: usize, chosen: &[u32], fours: &mut [[f32; 4]]));
+    out.clear();
+    Products::new(isa, query, rows, stride, chosen).for_each(|(_, four)| out.extend(four));
     out.truncate(chosen.len());
 }
 
 #[inline(always)]
-fn by_fours<S: Bits>(
-    s: S,
-    query: &Query,
-    rows: &[u8],
-    stride: usize,
-    chosen: &[u32],
-    out: &mut [[f32; 4]],
-) {
-    let bytes = row_bytes(query.width());
-    let is_one_line =
-        bytes <= 64 && stride.is_multiple_of(64) && rows.as_ptr().addr().is_multiple_of(64);
-    let fetch = |row: u32| {
-        let start = row as usize * stride;
-        prefetch_at(rows, start);
-        if !is_one_line {
-            (64..bytes).step_by(64).for_each(|offset| prefetch_at(rows, start + offset));
-            prefetch_at(rows, start + bytes - 1);
-        }
-    };
-    chosen.iter().take(AHEAD).for_each(|&row| fetch(row));
-    for (at, out) in (0..).step_by(4).zip(out) {
-        let mut signs: [&[[u8; 8]]; 4] = [&[]; 4];
-        for (row, signs) in (at..).zip(&mut signs) {
-            if let Some(&later) = chosen.get(row + AHEAD) {
-                fetch(later);
-            }
-            let start = chosen[row.min(chosen.len() - 1)] as usize * stride;
-            *signs = &rows[start..].as_chunks().0[..query.levels.len()];
-        }
-        let mut sums = bytemuck::Zeroable::zeroed();
-        for (at, levels) in query.levels.iter().enumerate() {
-            let mut words = [0; 4];
-            for (word, signs) in words.iter_mut().zip(signs) {
-                *word = u64::from_le_bytes(signs[at]);
-            }
-            sums = s.add_levels(sums, words, levels);
-        }
-        for (out, positive) in out.iter_mut().zip(s.totals(sums)) {
-            *out = (2 * positive - query.sum) as f32 * query.step;
-        }
+fn multiply<S: Bits>(s: S, products: &Products<'_>, four: &[u32; 4]) -> [f32; 4] {
+    let &Products { query, rows, stride, .. } = products;
+    let mut starts = [rows.as_ptr().cast::<u64>(); 4];
+    for (start, &row) in starts.iter_mut().zip(four) {
+        *start = start.wrapping_byte_add(row as usize * stride);
     }
+    let mut sums = bytemuck::Zeroable::zeroed();
+    for (at, levels) in query.levels.iter().enumerate() {
+        let mut words = [0; 4];
+        for (word, start) in words.iter_mut().zip(starts) {
+            // SAFETY: `Products::new` has checked that each chosen row has the query's width.
+            *word = u64::from_le(unsafe { start.add(at).read_unaligned() });
+        }
+        sums = s.add_levels(sums, words, levels);
+    }
+    let mut out = [0.0; 4];
+    for (out, positive) in out.iter_mut().zip(s.totals(sums)) {
+        *out = (2 * positive - query.sum) as f32 * query.step;
+    }
+    out
 }

@@ -22,7 +22,7 @@ const STEPS: usize = MOST_PLANES / STEP + 1;
 const CHOICES: [u8; LANES] = [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, 248];
 
 /// A survivor costs as much as this many lines of planes: its row, and the look-up of its page.
-const SURVIVOR_LINES: f64 = 2.0;
+const SURVIVOR_LINES: f32 = 2.0;
 
 /// The bin of a least cosine. Those under 0, and NaN, are in the first, and those over 1 in the last.
 #[inline(always)]
@@ -219,11 +219,11 @@ fn caution(width: usize) -> f64 {
 }
 
 /// For each count, the chance of at most as many heads in `tosses`.
-fn at_most_heads(tosses: usize, chance: f64) -> Vec<f64> {
-    let (mut exactly, mut sum) = (libm::pow(1.0 - chance, tosses as f64), 0.0);
+fn at_most_heads(tosses: usize) -> Vec<f64> {
+    let (mut exactly, mut sum) = (libm::exp2(-(tosses as f64)), 0.0);
     Vec::from_iter((0..=tosses).map(|heads| {
         sum += exactly;
-        exactly *= (tosses - heads) as f64 / (heads + 1) as f64 * chance / (1.0 - chance);
+        exactly *= (tosses - heads) as f64 / (heads + 1) as f64;
         sum
     }))
 }
@@ -234,8 +234,7 @@ fn tables(width: usize) -> Vec<Table> {
         Vec::from_iter(ranks.map(|rank| quantile((rank as f64 + 0.5) / (2 * width) as f64)));
     let of_bin = |bin| cumulants(width as f64, &magnitudes, bin as f64 / BINS as f64);
     let by_bin = Vec::from_iter((0..BINS).map(of_bin));
-    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP, 0.5)));
-    let leaning = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP, env("PP", 0.5))));
+    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP)));
     Vec::from_iter(Risk::ALL.map(|risk| {
         let z = quantile(risk.chance().into()) * caution(width);
         // Steps past the width pass every row, so they are never the cheapest.
@@ -254,9 +253,7 @@ fn tables(width: usize) -> Vec<Table> {
                 table.passing[bin][step] = heads[step][allowed] as f32;
             }
             for (cost, planes) in table.costs[bin].0.iter_mut().zip(CHOICES) {
-                let step = usize::from(planes) / STEP;
-                let allowed = usize::from(table.allowed[step][bin].min(planes));
-                *cost = (leaning[step][allowed] * env("SL", SURVIVOR_LINES)) as f32;
+                *cost = table.passing[bin][usize::from(planes) / STEP] * SURVIVOR_LINES;
                 let lines = f32::from(planes) + *cost * LINE_ROWS as f32;
                 if lines < table.cheapest[bin].1 {
                     table.cheapest[bin] = (planes, lines);
@@ -266,4 +263,3 @@ fn tables(width: usize) -> Vec<Table> {
         table
     }))
 }
-fn env(n: &str, d: f64) -> f64 { std::env::var(n).map_or(d, |v| v.parse().unwrap()) }

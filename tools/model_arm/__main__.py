@@ -12,6 +12,7 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 
 from .program import Program, build, build_for_arm
@@ -47,13 +48,11 @@ def p99_queries(arguments: list[str], kinds: list[str]) -> list[Query]:
     return [Query(kind, int(number), float(recall)) for kind, recall, number in lines]
 
 
-def model(program: Program, plugin: Path, arguments: list[str], query: Query) -> Model:
+def model(program: Program, plugin: Path, arguments: list[str], query: Query, core: int) -> Model:
     kind, _, cut = query.kind.partition("@")
     only = [f"--kinds={kind}", f"--query={query.number}"]
     only += [f"--filters={cut}"] if cut else []
-    replay = Replay(
-        program, record(program, plugin, arguments + only, min(os.sched_getaffinity(0)))
-    )
+    replay = Replay(program, record(program, plugin, arguments + only, core))
     one, four = (sum(it.ns for it in replay.costs(n).values()) for n in (ONE_CORE, FOUR_CORES))
     return Model(query, one, four, replay.costs(BESIDE_A_SYNC))
 
@@ -95,11 +94,12 @@ def main() -> None:
     benchmark = build_for_arm(str(Path(options.rustc).absolute()))
     filters = [f"--filters={cut}" for cut in options.filters]
     queries = p99_queries(arguments + filters, options.kinds)
+    cores = sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as folder:
         program = Program.traceable(benchmark, Path(folder, benchmark.name))
         work = partial(model, program, build_plugin(Path(folder)), arguments)
-        with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-            report(list(pool.map(work, queries)), options.functions)
+        with ProcessPoolExecutor(min(len(queries), len(cores))) as pool:
+            report(list(pool.map(work, queries, cycle(cores))), options.functions)
 
 
 if __name__ == "__main__":

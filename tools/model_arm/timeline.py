@@ -22,7 +22,7 @@ WAKES_HELPERS, RUNS_JOBS, RUNS_ONE_JOB = (
     Function("index/search/workers", name) for name in ("stand_by", "run", "run_job")
 )
 # These are thin wrappers of instructions, so their time counts as their callers'.
-WRAPPERS = ("kernels/simd", "kernels/cache")
+WRAPPERS = ("kernels/simd", "kernels/cache", "kernels/planes/neon")
 
 Place = tuple[str, str]
 

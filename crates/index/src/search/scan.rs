@@ -73,9 +73,8 @@ impl Shards {
         let batch_len = lines.len().div_ceil(used * lines.len().div_ceil(used * BATCH_LINES));
         let shards = &mut self.0[..used];
         workers.run(shards, |number, Shard { harvest, scratch, .. }| {
-            for batch in lines.chunks(batch_len).skip(number).step_by(used) {
-                sifting.sift(scope, sieve, batch, scratch, harvest);
-            }
+            let batches = lines.chunks(batch_len).skip(number).step_by(used);
+            sifting.sift(scope, sieve, batches, scratch, harvest);
         });
         shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
     }

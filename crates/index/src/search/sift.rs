@@ -1,8 +1,9 @@
 //! Testing lines of planes, and estimating the rows that survive.
 
 use std::f32::consts::FRAC_PI_2;
+use std::mem::swap;
 
-use cellsync_kernels::planes::{self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Table, Test};
+use cellsync_kernels::planes::{self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Products, Table, Test};
 use cellsync_kernels::signs::LANES;
 use cellsync_kernels::{Isa, prefetch};
 
@@ -17,9 +18,6 @@ use crate::planes::{Centred, Groups, Tail, slot_bytes};
 
 /// How many lines are counted together.
 const BATCH_LINES: usize = 32;
-
-/// How many survivors are estimated together. Their codes fit the nearest cache.
-const BATCH_ROWS: usize = 256;
 
 /// How many lines ahead of the one that is planned another's groups are fetched.
 const GROUPS_AHEAD: usize = 3;
@@ -40,13 +38,15 @@ pub(super) struct Sifting {
     pub least_cosine: f32,
 }
 
-/// Reusing one avoids allocation.
+/// Reusing one avoids allocation. Each has one list that is being filled, and one that is being used.
 #[derive(Debug, Default)]
 pub(super) struct Scratch {
-    tests: Vec<Test>,
-    survivors: Vec<u32>,
-    products: Vec<f32>,
+    tests: [Vec<Test>; 2],
+    survivors: [Vec<u32>; 2],
 }
+
+/// A branch, and the query as its planes want it.
+type Branch<'a> = (&'a Planed<'a>, &'a Centred<'a>);
 
 impl Sifting {
     /// What a line costs if its matches are all read, in cache lines.
@@ -58,58 +58,91 @@ impl Sifting {
     }
 
     /// Adds a candidate for each row of some `lines` that passes its test, and whose lower bound is within the limit.
-    pub fn sift(
+    ///
+    /// Counting mostly waits for memory. So while one batch is counted, the survivors of the last are
+    /// estimated and the next is planned.
+    pub fn sift<'l>(
         &self,
         scope: &Scope<'_>,
         sieve: &Sieve<'_>,
-        lines: &[Place],
-        Scratch { tests, survivors, products }: &mut Scratch,
+        lines: impl Iterator<Item = &'l [Place]>,
+        Scratch { tests: [planned, tests], survivors: [found, survivors] }: &mut Scratch,
         harvest: &mut Harvest,
     ) {
-        let (isa, filter_over) = (Isa::best(), Sifting::lines_by_filter(scope).min(DEAR_LINES));
-        let (mut plane_lines, mut filtered, mut rows) = (0, 0, 0);
-        for lines in lines.chunk_by(|a, b| a.branch == b.branch) {
-            let planed = &sieve.branches[lines[0].branch as usize];
-            let (planes, query) = (planed.planes, &sieve.queries[planed.query]);
-            for batch in lines.chunks(lines.len().div_ceil(lines.len().div_ceil(BATCH_LINES))) {
-                tests.clear();
-                for &Place { line, .. } in batch {
-                    let later = planes.groups.get(line as usize + GROUPS_AHEAD);
-                    later.inspect(|&later| prefetch(std::slice::from_ref(later)));
-                    let (mut test, bins) = self.open(planed, query, line);
-                    if test.open.0 == [0; GROUPS] {
-                        continue;
-                    }
-                    let cost = self.table.plan(isa, &bins, &mut test);
-                    if let Some(matches) = scope.selection.filter(|_| cost as f32 > filter_over) {
-                        let rows = &planes.rows[line as usize * LINE_ROWS..][..LINE_ROWS];
-                        close_others(&mut test, rows, matches);
-                        self.table.plan(isa, &bins, &mut test);
-                        filtered += 1;
-                    }
-                    plane_lines += usize::from(test.planes);
-                    tests.push(test);
+        let (isa, slot_bytes) = (Isa::best(), slot_bytes(scope.query.width()));
+        let filter_over = Sifting::lines_by_filter(scope).min(DEAR_LINES);
+        let batches = lines.flat_map(|lines| lines.chunk_by(|a, b| a.branch == b.branch));
+        let batches =
+            batches.flat_map(|it| it.chunks(it.len().div_ceil(it.len().div_ceil(BATCH_LINES))));
+        let (mut counting, mut estimating): (Option<Branch<'_>>, Option<Branch<'_>>) = (None, None);
+        let (mut opened, mut plane_lines, mut filtered, mut rows) = (0, 0, 0, 0);
+        for batch in batches.chain([&[][..]; 2]) {
+            let planning = batch.first().map(|first| {
+                let planed = &sieve.branches[first.branch as usize];
+                (planed, &sieve.queries[planed.query])
+            });
+            let mut products = estimating.map(|(planed, query)| {
+                Products::new(isa, &query.prepared, planed.planes.codes(), slot_bytes, survivors)
+            });
+            let mut places = batch.iter();
+            planned.clear();
+            let mut step = || {
+                if let Some((branch, four)) =
+                    estimating.zip(products.as_mut().and_then(Products::next))
+                {
+                    self.estimate(scope, branch, four, harvest);
+                } else if let Some((branch, place)) = planning.zip(places.next()) {
+                    filtered +=
+                        usize::from(self.plan(scope, branch, place.line, filter_over, planned));
+                } else {
+                    return false;
                 }
-                survivors.clear();
-                planes::count(
-                    isa,
-                    &query.prepared,
-                    planes.planes(),
-                    planes.stride(),
-                    tests,
-                    survivors,
-                );
-                for slots in survivors.chunks(BATCH_ROWS) {
-                    self.estimate(scope, (planed, query), slots, products, harvest);
-                }
-                rows += survivors.len();
+                true
+            };
+            found.clear();
+            if let Some((Planed { planes, .. }, query)) = counting {
+                let planes = (planes.planes(), planes.stride());
+                planes::count_while(isa, &query.prepared, planes, tests, found, &mut || _ = step());
             }
+            while step() {}
+            plane_lines += planned.iter().map(|test| usize::from(test.planes)).sum::<usize>();
+            (opened, rows) = (opened + batch.len(), rows + found.len());
+            (counting, estimating) = (planning, counting);
+            swap(planned, tests);
+            swap(found, survivors);
         }
         harvest.scanned += rows;
-        scope.traffic.add(Stage::Measure, lines.len() * size_of::<Groups>());
+        scope.traffic.add(Stage::Measure, opened * size_of::<Groups>());
         scope.traffic.add(Stage::Filter, filtered * LINE_ROWS * 4);
         scope.traffic.add(Stage::Planes, plane_lines * LINE_ROWS / 8);
-        scope.traffic.add(Stage::Scan, rows * slot_bytes(scope.query.width()));
+        scope.traffic.add(Stage::Scan, rows * slot_bytes);
+    }
+
+    /// Adds a line's test to `tests`, unless it can have no hit. Returns whether it was tested against
+    /// the filter, which is done if it would cost over `filter_over`.
+    fn plan(
+        &self,
+        scope: &Scope<'_>,
+        (planed, query): Branch<'_>,
+        line: u32,
+        filter_over: f32,
+        tests: &mut Vec<Test>,
+    ) -> bool {
+        let later = planed.planes.groups.get(line as usize + GROUPS_AHEAD);
+        later.inspect(|&later| prefetch(std::slice::from_ref(later)));
+        let (mut test, bins) = self.open(planed, query, line);
+        if test.open.0 == [0; GROUPS] {
+            return false;
+        }
+        let cost = self.table.plan(Isa::best(), &bins, &mut test);
+        let matches = scope.selection.filter(|_| cost as f32 > filter_over);
+        if let Some(matches) = matches {
+            let rows = &planed.planes.rows[line as usize * LINE_ROWS..][..LINE_ROWS];
+            close_others(&mut test, rows, matches);
+            self.table.plan(Isa::best(), &bins, &mut test);
+        }
+        tests.push(test);
+        matches.is_some()
     }
 
     /// A test of those of a line's groups that may have a hit, and the bins of their least cosines.
@@ -139,30 +172,28 @@ impl Sifting {
         (test, bins)
     }
 
+    #[inline]
     fn estimate(
         &self,
         scope: &Scope<'_>,
-        (planed, query): (&Planed<'_>, &Centred<'_>),
-        slots: &[u32],
-        products: &mut Vec<f32>,
+        (planed, query): Branch<'_>,
+        (slots, products): (&[u32], [f32; 4]),
         harvest: &mut Harvest,
     ) {
         let (width, codes) = (scope.query.width(), planed.planes.codes());
         let (slot_bytes, margin) = (slot_bytes(width), scope.part.rule.margin);
-        // A margin that is wider than reranking's counts as a greater error.
-        let caution = (margin / WIDEST_MARGIN).max(1.0);
-        planes::products(Isa::best(), &query.prepared, codes, slot_bytes, slots, products);
         for (&slot, product) in slots.iter().zip(products) {
             let code = &codes[slot as usize * slot_bytes..][..slot_bytes];
             let (Tail { row, add, shift }, scale) =
                 (Tail::of(code), planes::row_factors(code, width).scale);
             let reach = &planed.reaches[planed.planes.leaf_of(slot as usize)];
-            let estimate = reach.terms.known(add) - query.pull * shift - scale * *product;
-            let error = scale * reach.terms.error + reach.rounding / WIDEST_MARGIN;
+            let estimate = reach.terms.known(add) - query.pull * shift - scale * product;
+            let error = scale * reach.terms.error + reach.rounding * WIDEST_MARGIN.recip();
             if estimate - margin * error <= self.limit
                 && scope.selection.is_none_or(|matches| matches.contains(row))
             {
-                let (error, part) = (caution * error, scope.number);
+                // A margin that is wider than reranking's counts as a greater error.
+                let (error, part) = ((margin / WIDEST_MARGIN).max(1.0) * error, scope.number);
                 harvest.candidates.push(Candidate { estimate, error, part, row });
             }
         }

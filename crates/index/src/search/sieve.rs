@@ -27,11 +27,6 @@ const CHEAP_BYTES: f32 = 4e6;
 /// Fewer are read by row, which is sure to be in memory.
 const UNTESTABLE_ONE_IN: usize = 16;
 
-/// Before a round that would cost this share of a block scan, a *scouting* round looks for far better
-/// hits, as if no group needed less than this cosine. It vouches for nothing.
-const SCOUTING_SHARE: f32 = 0.35;
-const SCOUTING_COSINE: f32 = 0.45;
-
 /// A round's work is foreseen from about this many leaves.
 const SAMPLED_LEAVES: usize = 128;
 
@@ -59,9 +54,8 @@ pub(super) struct Sieve<'a> {
     pub branches: Vec<Planed<'a>>,
     /// The nearest leaves, nearest first.
     nearest: Vec<LeafAt>,
-    /// How many rounds there have been, not counting a scouting one.
+    /// How many rounds there have been.
     rounds: usize,
-    has_scouted: bool,
     /// About how many leaves it has taken.
     pub leaves: usize,
 }
@@ -134,15 +128,8 @@ impl<'a> Sieve<'a> {
     pub fn plan(&mut self, scope: &Scope<'_>, limit: f32) -> Plan {
         let is_last = self.rounds == NEAREST_LEAVES.len();
         let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
-        let (table, cost) = self.choose_table(scope, &sample, limit);
-        let mut sifting = Sifting { table, limit, least_cosine: 0.0 };
-        let whole = self.lines_of(&sample, |_| block_scan_lines(scope));
-        let is_worth_scouting = cost > SCOUTING_SHARE * whole && 64.0 * cost > CHEAP_BYTES;
-        if is_last && is_worth_scouting && !replace(&mut self.has_scouted, true) {
-            sifting.table = Table::of(scope.query.width(), Risk::at_most(1.0));
-            sifting.least_cosine = SCOUTING_COSINE;
-            return Plan { lines: self.lines_left(limit), sifting, untestable: Vec::new() };
-        }
+        let table = self.choose_table(scope, &sample, limit);
+        let sifting = Sifting { table, limit };
         self.rounds += 1;
         self.leaves += sample.leaves.len() * sample.stride;
         if is_last {
@@ -178,34 +165,22 @@ impl<'a> Sieve<'a> {
         self.branches.iter().map(|planed| planed.reaches.len()).sum()
     }
 
-    /// The table of the least risk that is cheap for some leaves, and the cache lines that it will read.
-    fn choose_table(
-        &self,
-        scope: &Scope<'_>,
-        sample: &Sample,
-        limit: f32,
-    ) -> (&'static Table, f32) {
-        let mut chosen = None;
-        for risk in Risk::ALL.into_iter().filter(|it| it.chance() <= scope.part.rule.plane_risk()) {
-            let table = Table::of(scope.query.width(), risk);
-            let (_, lines) = *chosen.insert((table, self.foresee(scope, sample, table, limit)));
-            if 64.0 * lines <= CHEAP_BYTES {
-                break;
-            }
-        }
-        chosen.expect("a rule with planes allows the least risk")
+    /// The table of the least risk that is cheap for some leaves, or else of the most that is allowed.
+    fn choose_table(&self, scope: &Scope<'_>, sample: &Sample, limit: f32) -> &'static Table {
+        let (width, most) = (scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
+        let is_cheap =
+            |table: &&Table| 64.0 * self.foresee(scope, sample, table, limit) <= CHEAP_BYTES;
+        let lower = Risk::ALL.into_iter().filter(|&risk| risk < most);
+        lower.map(|risk| Table::of(width, risk)).find(is_cheap).unwrap_or(Table::of(width, most))
     }
 
     /// About how many cache lines some leaves will cost.
     fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
         let most = most_lines(scope);
-        self.lines_of(sample, |leaf| self.lines_per_line(leaf, table, limit).min(most))
-    }
-
-    /// The total `cost` of the leaves that a `sample` stands for, given each one's for 512 rows.
-    fn lines_of(&self, sample: &Sample, cost: impl Fn(LeafAt) -> f32) -> f32 {
-        let groups = |(branch, leaf): LeafAt| self.branches[branch].planes.leaves[leaf].groups;
-        let costs = sample.leaves.iter().map(|&leaf| groups(leaf) as f32 * cost(leaf));
+        let costs = sample.leaves.iter().map(|&(branch, leaf)| {
+            let groups = self.branches[branch].planes.leaves[leaf].groups;
+            groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
+        });
         costs.sum::<f32>() * sample.stride as f32 / GROUPS as f32
     }
 

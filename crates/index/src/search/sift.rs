@@ -34,8 +34,6 @@ const DEAR_LINES: f32 = 200.0;
 pub(super) struct Sifting {
     pub table: &'static Table,
     pub limit: f32,
-    /// No group is tested for less.
-    pub least_cosine: f32,
 }
 
 /// Reusing one avoids allocation. Each has one list that is being filled, and one that is being used.
@@ -164,7 +162,7 @@ impl Sifting {
         for group in 0..GROUPS {
             let bounds = [groups.lifts[group], groups.reciprocals[group]];
             let cosine = query.least_cosine([distances[group], slacks[group]], bounds, self.limit);
-            let cosine = if cosine > self.least_cosine { cosine } else { self.least_cosine };
+            let cosine = if cosine > 0.0 { cosine } else { 0.0 };
             // A row is at most `sqrt(π/2)` times as long as its scale suggests.
             test.open.0[group] &= if cosine * cosine <= FRAC_PI_2 { u32::MAX } else { 0 };
             bins[group] = bin_without_branches(cosine);

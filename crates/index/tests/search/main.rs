@@ -383,9 +383,15 @@ fn deleting_half_keeps_recall_and_gives_back_the_work() {
     for doomed in [|id| id % 2 == 0, |id| id < 10_000] as [fn(usize) -> bool; 2] {
         let mut model = Model::of(Metric::Cosine, &vectors);
         model.settle();
-        let before = model.measure(&queries, 10).1;
+        // Planes and whole codes stand in for each other, so only their bytes together show the work.
+        let read = |model: &Model| -> usize {
+            let snapshot = model.index.snapshot();
+            let work = queries.iter().map(|it| find(&[&snapshot], &model.project(it), 10).work);
+            work.flat_map(|work| work.bytes).sum()
+        };
+        let before = read(&model);
         model.remove(doomed);
-        let at_once = model.measure(&queries, 10).1;
+        let at_once = read(&model);
         let aged = model.assert_recall(&queries);
         let left: Vectors = model.points.keys().map(|&id| vectors[id].clone()).collect();
         let fresh = Model::of(Metric::Cosine, &left).assert_recall(&queries);

@@ -145,7 +145,7 @@ fn bytes_per_row(model: &Model, queries: &[Vec<f32>], stage: Stage) -> f32 {
 fn assert_kinds(metric: Metric, (rows, kinds): &(Vectors, Kinds)) -> f32 {
     let model = settled(metric, rows);
     for (name, queries) in kinds {
-        let (recall, scanned) = model.measure(queries, 10);
+        let recall = model.measure(queries, 10).0;
         assert!(recall >= 0.97, "{metric}, {name}: {recall}");
     }
     assert!(kinds.iter().any(|(_, queries)| bytes_per_row(&model, queries, Stage::Planes) > 0.0));

@@ -42,12 +42,12 @@ impl<const DOT: bool> Bits for Neon<DOT> {
 
         // A set bit becomes -1, so the sums are negated.
         fn add_levels(sums: Sums, signs: [u64; 4], levels: &Levels) -> Sums {
-            let (bits, levels): ([uint8x16_t; 4], [int8x16_t; 4]) = (cast(BITS), cast(levels.0));
+            let (bits, (signs, levels)) = (cast::<_, [uint8x16_t; 4]>(BITS), load(signs, levels));
             let (mut sums, mut halves) = (sums, [vdupq_n_s16(0); 4]);
             for part in 0..4 {
                 let mut set = [vdupq_n_s8(0); 4];
                 for row in 0..4 {
-                    set[row] = cast(test(cast(vdupq_n_u64(signs[row])), bits[part]));
+                    set[row] = cast(test(signs[row], bits[part]));
                 }
                 for row in 0..4 {
                     if DOT {
@@ -70,6 +70,28 @@ impl<const DOT: bool> Bits for Neon<DOT> {
             cast(if DOT { vnegq_s32(totals) } else { totals })
         }
     }
+}
+
+/// Two copies of each row's `signs`, and the `levels`. The compiler would put each load just before its
+/// first use, where a core that runs in order waits for it.
+#[inline(always)]
+fn load(signs: [u64; 4], levels: &Levels) -> ([uint8x16_t; 4], [int8x16_t; 4]) {
+    let (a, b, c, d, e, f, g, h);
+    // SAFETY: it reads only the 64 bytes of `levels`.
+    unsafe {
+        std::arch::asm!(
+            "ldr {4:q}, [{levels}]", "dup {0:v}.2d, {8}",
+            "ldr {5:q}, [{levels}, #16]", "dup {1:v}.2d, {9}",
+            "ldr {6:q}, [{levels}, #32]", "dup {2:v}.2d, {10}",
+            "ldr {7:q}, [{levels}, #48]", "dup {3:v}.2d, {11}",
+            out(vreg) a, out(vreg) b, out(vreg) c, out(vreg) d,
+            out(vreg) e, out(vreg) f, out(vreg) g, out(vreg) h,
+            in(reg) signs[0], in(reg) signs[1], in(reg) signs[2], in(reg) signs[3],
+            levels = in(reg) levels,
+            options(pure, readonly, nostack, preserves_flags),
+        );
+    }
+    ([a, b, c, d], [e, f, g, h])
 }
 
 /// `vtstq_u8`, which the compiler would otherwise make two instructions of.

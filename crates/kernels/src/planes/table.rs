@@ -121,9 +121,10 @@ fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u
         *rows = open.count_ones() as f32;
     }
     let mut sums = [s.load(&CHOICES.map(f32::from)), s.splat(0.0)];
-    for (group, (&bin, rows)) in bins.iter().zip(rows).enumerate() {
-        let costs = s.load(&table.costs[usize::from(bin) % BINS].0);
-        sums[group % 2] = s.mul_add(costs, s.splat(rows), sums[group % 2]);
+    for (bins, rows) in bins.as_chunks::<2>().0.iter().zip(rows.as_chunks::<2>().0) {
+        let costs = [0, 1].map(|at| &table.costs[usize::from(bins[at]) % BINS].0);
+        sums[0] = s.mul_add(s.load(costs[0]), s.splat(rows[0]), sums[0]);
+        sums[1] = s.mul_add(s.load(costs[1]), s.splat(rows[1]), sums[1]);
     }
     let lines = s.add(sums[0], sums[1]);
     let least = s.least(lines);

@@ -17,8 +17,8 @@ use crate::filter::Selection;
 /// How many leaves are asked of the disk together.
 const BATCH_LEAVES: usize = 64;
 
-/// How many lines of planes in a row go to one share.
-const BATCH_LINES: usize = 64;
+/// The most lines of planes in a row that go to one share. Long runs save looking up pages.
+const BATCH_LINES: usize = 512;
 
 /// The first round has no limit, so each of its rows is a candidate. It takes one leaf, and each later
 /// round this many times as many as all before it.

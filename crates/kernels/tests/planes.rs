@@ -89,11 +89,16 @@ fn the_survivors_are_the_open_rows_with_few_enough_disagreements() {
                     wanted.push(512 * test.line + row as u32);
                 }
             }
-            for &isa in Isa::supported() {
+            let survivors = |isa| {
                 let mut survivors = vec![u32::MAX];
                 planes::count(isa, &prepared(isa, &values), &lines, stride, &tests, &mut survivors);
-                assert!(survivors == wanted, "{isa:?}, width {width}, {most} steps");
-            }
+                survivors
+            };
+            let mut reference = survivors(Isa::SCALAR);
+            assert!(Isa::supported().iter().all(|&isa| survivors(isa) == reference));
+            reference[1..].sort_unstable();
+            wanted[1..].sort_unstable();
+            assert!(reference == wanted, "width {width}, {most} steps");
         }
     }
 }

@@ -30,7 +30,7 @@ pub struct Test {
     pub planes: u8,
 }
 
-/// Appends the survivors of `tests` in order, each as `512 * line + row`.
+/// Appends the survivors of `tests`, each as `512 * line + row`. Their order is the same on every processor.
 ///
 /// It fetches ahead within a call, so give it 16 lines or more where there are as many, in the order
 /// of memory.
@@ -129,12 +129,15 @@ fn count_in<S: Bits, const BITS: usize>(
         *start = start.wrapping_add(usize::from(plane) * planes.stride);
     }
     for round in rounds.iter().take(AHEAD) {
-        fetch(&starts, round);
+        fetch(&starts[usize::from(round.step)], round.line);
     }
 
     let mut counters = [const { MaybeUninit::<Counters<BITS>>::uninit() }; BATCH];
-    for (counters, test) in counters.iter_mut().zip(tests).filter(|(_, test)| test.planes > 0) {
-        counters.write(Counters::new(s, test));
+    for (counters, test) in counters.iter_mut().zip(tests) {
+        match test.planes {
+            0 => append(&test.open, test.line, survivors),
+            _ => _ = counters.write(Counters::new(s, test)),
+        }
     }
 
     let mut windows = rounds.windows(AHEAD + 1).peekable();
@@ -144,24 +147,24 @@ fn count_in<S: Bits, const BITS: usize>(
             *flip = s.each_group(u32::from(positive).wrapping_neg());
         }
         while let Some(window) = windows.next_if(|window| usize::from(window[0].step) == step) {
-            fetch(&starts, &window[AHEAD]);
-            let Round { line, test, .. } = window[0];
+            // A core has about eight lines in flight, so they are topped up before each piece of work.
+            let (Round { line, test, .. }, later) = (window[0], window[AHEAD]);
+            let (first, second) = starts[usize::from(later.step)].split_at(STEP / 2);
+            fetch(first, later.line);
             let mut lines = [&planes.planes[0]; STEP];
             for (signs, start) in lines.iter_mut().zip(of_step) {
                 // SAFETY: `count` has checked that every plane has this line.
                 *signs = unsafe { &*start.add(line as usize) };
             }
             // SAFETY: only a test with planes has rounds, and its counters were written above.
-            unsafe { counters[usize::from(test) % BATCH].assume_init_mut() }.add(s, lines, &flips);
+            let counters = unsafe { counters[usize::from(test) % BATCH].assume_init_mut() };
+            counters.add(s, lines, &flips);
+            if usize::from(tests[usize::from(test)].planes) == (step + 1) * STEP {
+                append(&counters.open, line, survivors);
+            }
+            fetch(second, later.line);
             meanwhile();
         }
-    }
-
-    for (counters, test) in counters.iter().zip(tests) {
-        // SAFETY: as above.
-        let open =
-            if test.planes > 0 { unsafe { &counters.assume_init_ref().open } } else { &test.open };
-        append(open, test.line * LINE_ROWS as u32, survivors);
     }
 }
 
@@ -194,9 +197,9 @@ fn list_rounds<'a>(tests: &[Test], room: &'a mut [MaybeUninit<Round>]) -> &'a [R
 }
 
 #[inline(always)]
-fn fetch(starts: &[[*const Line; STEP]], round: &Round) {
-    for start in starts[usize::from(round.step)] {
-        prefetch_line(start.wrapping_add(round.line as usize).cast());
+fn fetch(starts: &[*const Line], line: u32) {
+    for start in starts {
+        prefetch_line(start.wrapping_add(line as usize).cast());
     }
 }
 
@@ -258,9 +261,10 @@ fn add_two<S: Bits>(s: S, sum: &mut S::Word, a: S::Word, b: S::Word) -> S::Word 
     s.select(differ, before, a)
 }
 
-/// Appends the rows of `open`, which count from `first`.
+/// Appends the `open` rows of a `line`.
 #[inline(always)]
-fn append(open: &Line, first: u32, survivors: &mut Vec<u32>) {
+fn append(open: &Line, line: u32, survivors: &mut Vec<u32>) {
+    let first = line * LINE_ROWS as u32;
     let pairs: [[u32; 2]; 8] = cast(*open);
     let mut occupied = 0_u32;
     for (at, [low, high]) in pairs.into_iter().enumerate() {

@@ -59,10 +59,6 @@ impl<'a> Iterator for Products<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        match self.chosen.get(AHEAD..AHEAD + 4) {
-            Some(later) => self.fetch(later),
-            None => self.fetch(self.chosen.get(AHEAD..).unwrap_or_default()),
-        }
         let padded;
         let (rows, four) = match self.chosen.first_chunk() {
             Some(four) => (&four[..], four),
@@ -72,12 +68,16 @@ impl<'a> Iterator for Products<'a> {
                 (self.chosen, &padded)
             }
         };
-        self.chosen = &self.chosen[rows.len()..];
         let products = &*self;
-        Some((
-            rows,
-            dispatch!(self.isa, multiply(products: &Products<'_>, four: &[u32; 4]) -> [f32; 4]),
-        ))
+        let four =
+            dispatch!(self.isa, multiply(products: &Products<'_>, four: &[u32; 4]) -> [f32; 4]);
+        // Fetching here, between this work and the caller's, keeps the most lines in flight.
+        match self.chosen.get(AHEAD..AHEAD + 4) {
+            Some(later) => self.fetch(later),
+            None => self.fetch(self.chosen.get(AHEAD..).unwrap_or_default()),
+        }
+        self.chosen = &self.chosen[rows.len()..];
+        Some((rows, four))
     }
 }
 

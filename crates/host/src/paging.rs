@@ -85,17 +85,19 @@ impl Paging {
         if hints::COUNTS_DISK_READS && !self.counts_next_batch(paged_bytes()) {
             return work(false);
         }
-        self.count(pieces, work)
+        self.count(pieces, work).0
     }
 
-    /// Runs `work`, which fetches the pieces that the next [`Paging::watch`] will read.
-    pub fn watch_ahead(&mut self, work: impl FnOnce()) {
-        self.count(0, |_| work());
+    /// Runs `work`, which fetches the pieces that the next [`Paging::watch`] will read. Returns
+    /// whether it was seen to ask the disk for any.
+    pub fn watch_ahead(&mut self, work: impl FnOnce()) -> bool {
+        self.count(0, |_| work()).1 > 0
     }
 
-    fn count<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
+    /// Also returns how many bytes `work` had loaded.
+    fn count<T>(&mut self, pieces: usize, work: impl FnOnce(bool) -> T) -> (T, u64) {
         // A needless fetch costs a system call, and a missing one a wait for the disk.
-        let Some(before) = hints::loaded_bytes() else { return work(true) };
+        let Some(before) = hints::loaded_bytes() else { return (work(true), 0) };
         let outcome = work(self.is_likely());
         let bytes = hints::loaded_bytes().map_or(0, |after| after.saturating_sub(before));
         if bytes > 0 && hints::COUNTS_DISK_READS {
@@ -103,7 +105,7 @@ impl Paging {
         }
         self.paged_bytes = paged_bytes();
         self.note(pieces as f32, bytes as f32 / PAGE_BYTES);
-        outcome
+        (outcome, bytes)
     }
 
     fn counts_next_batch(&mut self, paged_bytes: u64) -> bool {

@@ -201,7 +201,7 @@ impl Standby {
     }
 
     /// Lets the helpers sleep until this thread's next job, whatever other standbys it has.
-    pub fn dismiss(self) {
+    pub fn pause(&self) {
         self.shared().leave_seat();
     }
 }

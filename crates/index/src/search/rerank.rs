@@ -204,10 +204,13 @@ impl Reranker {
         let (limit, shares) = (self.limit(), &mut self.shares[..used]);
         let of_share = |number| &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
         // Each thread would otherwise wait for the disk in each of its shares, one after another.
-        let is_paging = used > 1 && shares.iter().any(|share| share.paging.is_likely());
+        let is_paging = shares.iter().any(|share| share.paging.is_likely());
         if is_paging {
             workers.run(shares, |number, share| share.fetch(parts, of_share(number)));
-            score::wait_for(parts, rows);
+            if shares.iter().any(|share| share.awaits_disk) {
+                workers.pause();
+                score::wait_for(parts, rows);
+            }
         }
         workers.run(shares, |number, share| {
             share.score(parts, &self.point, of_share(number), limit, is_paging);

@@ -30,6 +30,8 @@ pub(super) struct Share {
     pub scorers: Vec<Scorer>,
     pub has_query: bool,
     pub paging: Paging,
+    /// Whether its last [`Share::fetch`] found codes missing from the memory.
+    pub awaits_disk: bool,
     /// How many rows it has scored, their codes' bytes, and those of them that were within the limit.
     pub count: usize,
     pub bytes: usize,
@@ -51,7 +53,7 @@ impl Share {
 
     /// Asks the disk for the codes of `rows`, which [`Share::score`] is to count.
     pub fn fetch(&mut self, parts: &[Part<'_>], rows: &[Wanted]) {
-        self.paging.watch_ahead(|| _ = fetch_all(codes_of(parts, rows), 0));
+        self.awaits_disk = self.paging.watch_ahead(|| _ = fetch_all(codes_of(parts, rows), 0));
     }
 
     /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.

@@ -36,9 +36,15 @@ impl Workers {
         self.team = self.team.take().or_else(stand_by);
     }
 
-    /// Lets the helpers sleep, since this thread is about to wait for the disk.
+    /// Lets the helpers sleep until the next job, since this thread is about to wait for the disk.
+    pub fn pause(&self) {
+        self.team.iter().for_each(Standby::pause);
+    }
+
+    /// Lets them sleep, and leaves all later jobs to this thread.
     pub fn dismiss(&mut self) {
-        self.team.take().into_iter().for_each(Standby::dismiss);
+        self.pause();
+        self.team = None;
     }
 
     /// Has an `errand` done, and waits for it only if there is no helper.

@@ -88,3 +88,6 @@ It is the next step for 1 GB. But every reader of a record takes its code as one
 
 ## Not changed
 A hit's id, payload and check lie together, in a group of 16 rows that is under a page as a rule. Its code has just been scored. So a hit already costs about one page, and a fault reads no more than its own.
+
+The tablet's HTTP port was left as it is. At 150 searches a second of 50 records, the whole process took 0.44 ms of processor time a search on the busy VM, of which the search itself was 0.17.
+[Half of that is the machine's waking](http-search.md), by earlier figures.

@@ -126,9 +126,9 @@ impl Sifting {
         filter_over: f32,
         tests: &mut Vec<Test>,
     ) -> bool {
+        let (mut test, bins) = self.open(planed, query, line);
         let later = planed.planes.groups.get(line as usize + GROUPS_AHEAD);
         later.inspect(|&later| prefetch(std::slice::from_ref(later)));
-        let (mut test, bins) = self.open(planed, query, line);
         if test.open.0 == [0; GROUPS] {
             return false;
         }

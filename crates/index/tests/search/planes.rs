@@ -287,8 +287,8 @@ fn planes_keep_recall_for_any_k_and_under_any_filter() {
         assert!(model.measure(&queries, k).0 >= 0.97, "{k}");
     }
     let snapshot = model.index.snapshot();
-    let filters: [(_, fn(usize) -> bool); 3] = [
-        (serde_json::json!({"half": 1}), |id| id % 2 == 1),
+    let filters = [
+        (serde_json::json!({"half": 1}), (|id| id % 2 == 1) as fn(usize) -> bool),
         (serde_json::json!({"fiftieth": {"lt": 6}}), |id| id % 50 < 6),
         (serde_json::json!({"n": {"gte": 300}}), |id| id >= 300),
     ];

@@ -141,3 +141,8 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [What the fixes cost](cost-of-the-fixes.md)
 - [The promise check after 0.3.0](promise-check-after-0-3-0.md)
 - [What 0.4.0 fixed, and what it left](what-0-4-0-left.md)
+
+## Release 0.5.0
+
+- [Listing conflicts](listing-conflicts.md)
+- [Repairing a store from a backup](repair-from-a-backup.md)

@@ -26,15 +26,15 @@ This is release 0.4.0, with `UNUSUAL=1 restores.py 100 156`: 156 histories, 14,0
 
 | Keys | Seeds | Cause | Known before |
 | ---: | --- | --- | --- |
-| 9 | 230, 238 | [A newer snapshot's old writes undo later captures](bugs/open-newer-snapshot-undoes-later-captures.md) | no |
-| 6 | 221, 226, 238 | [An earlier lossy restore lets resends undo a snapshot's writes](bugs/open-resends-misjudge-the-last-reply.md) | no |
-| 5 | 163 | [A second whole restore forgets a delete](bugs/open-second-restore-forgets-a-delete.md) | no |
+| 9 | 230, 238 | [A newer snapshot's old writes undo later captures](bugs/newer-snapshot-undoes-later-captures.md) | no |
+| 6 | 221, 226, 238 | [An earlier lossy restore lets resends undo a snapshot's writes](bugs/resends-misjudge-the-last-reply.md) | no |
+| 5 | 163 | [A second whole restore forgets a delete](bugs/second-restore-forgets-a-delete.md) | no |
 | 4 | 103, 143 | A whole restore drops a patch or an upsert that was repeated behind a resend | yes |
 
 An earlier run of the same seeds had those 24, and 28 more, which depend on whether a sync's upload or its poll reaches a snapshot first.
-Of those, 16 are the product's: [the snapshot's reply misleads the tablet](bugs/open-resends-misjudge-the-last-reply.md), which takes only one restore. The other 12 were the model's fault, as told below.
+Of those, 16 are the product's: [the snapshot's reply misleads the tablet](bugs/resends-misjudge-the-last-reply.md), which takes only one restore. The other 12 were the model's fault, as told below.
 
-Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/open-versions-ahead-of-a-lossy-restore.md). A restore now waits for the calendar.
+Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/versions-ahead-of-a-lossy-restore.md). A restore now waits for the calendar.
 
 With the fixes for the last reply, seeds 221 and 226 differ in no key. Seed 143 differs in two, with or without them. Both have a patch that was repeated behind a resend, which a whole restore now keeps and the model drops.
 
@@ -53,14 +53,14 @@ The second rate is close to the tester's. That suggests the same model, but does
 | Keys | The tablet's unsent write lost because | Known before |
 | ---: | --- | --- |
 | 94 | its app was opened again around a lossy restore | yes |
-| 55 | [the restored region had no write of that tablet](bugs/open-unsent-correction-of-a-tablet-without-writes.md) | no |
-| 17 | [a second lossy restore moved the floor](bugs/open-unsent-correction-of-a-tablet-without-writes.md) that the admin write had used | no |
+| 55 | [the restored region had no write of that tablet](bugs/unsent-correction-of-a-tablet-without-writes.md) | no |
+| 17 | [a second lossy restore moved the floor](bugs/unsent-correction-of-a-tablet-without-writes.md) that the admin write had used | no |
 | 14 | a newer snapshot's write was repeated over it, as above | no |
 
 ## Two leads
 
 Both were staged by hand. [A fast calendar undoes a delete after a lossy restore](bugs/open-fast-calendar-undoes-a-delete-after-a-loss.md) in two ways.
-[A setting hides a lost slot](bugs/open-setting-hides-a-lost-slot.md) from `restore --lost-store` as well as from `verify`, so it brings a deleted record back.
+[A setting hides a lost slot](bugs/setting-hides-a-lost-slot.md) from `restore --lost-store` as well as from `verify`, so it brings a deleted record back.
 
 ## Wrong guesses
 

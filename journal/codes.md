@@ -97,7 +97,7 @@ It costs an l2 query 1.5 µs.
 
 ## A trial in a region's first import
 
-Three bugs had one cause: [weak directions](bugs/open-very-weak-directions.md), [marks of missing values](bugs/open-marks-of-missing-values.md) and [hidden hits](bugs/open-hidden-hits-in-a-large-region.md).
+Three bugs had one cause: [weak directions](bugs/very-weak-directions.md), [marks of missing values](bugs/marks-of-missing-values.md) and [hidden hits](bugs/hidden-hits-in-a-large-region.md).
 More bits mended each, but bits for everyone cost too much, and a new probe in the recall check would make tablets download their regions again. In a first import no tablet holds anything yet.
 
 | Where the hard queries are tried | Why not, or why |

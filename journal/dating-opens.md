@@ -45,7 +45,7 @@ and no other folder has logged a later write. Lifting always would put a lost ta
 Take a folder with an unsent delete that is stamped noon, between its last contact and another folder's add at one o'clock. It has rebooted since, and its calendar is right now.
 Either it is a lost tablet that wrote at noon, or a restored one that wrote at two with a slow calendar, which was then set. Disk, clocks and cloud are the same in both, and the right answers differ.
 The rule believes the calendar, as that history takes one fault fewer. The delete counts in `overruled_writes`.
-Release 0.3.0 chose the other way. [The open bug](bugs/open-calendars-that-leave-no-trace.md) has this pair of histories, and two more.
+Release 0.3.0 chose the other way. [The open bug](bugs/calendars-that-leave-no-trace.md) has this pair of histories, and two more.
 
 ## What is left
 

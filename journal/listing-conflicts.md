@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two folders of one name can write an id without knowing of each other. The clocks then pick the winner, and [some wrong clocks leave no trace](bugs/open-calendars-that-leave-no-trace.md), so no rule picks the later write every time.
+Two folders of one name can write an id without knowing of each other. The clocks then pick the winner, and [some wrong clocks leave no trace](bugs/calendars-that-leave-no-trace.md), so no rule picks the later write every time.
 Each new case in `dating.rs` mended one history and broke its twin. A lost tablet that beat its replacement did so silently, since only a folder's own losers were counted. That count was an event in one reply, so a lost reply or a search of over 3 s lost it.
 
 The order of writes stays as it is, and `dating.rs` takes no further case. Every such meeting is listed instead, whichever write wins. The earlier write can still win.

@@ -22,7 +22,7 @@ Each find has its own file among [the bugs](bugs/README.md).
 | The fixes of the store | 7 | 6 |
 | The mends of all those | 3 | 2 |
 
-Two fixes were undone for what they caused: [carrying repeats over a restore](bugs/whole-restore-drops-a-repeat.md), and [reading receipts again after an upgrade](bugs/open-rollback-before-a-tablets-upgrade.md).
+Two fixes were undone for what they caused: [carrying repeats over a restore](bugs/whole-restore-drops-a-repeat.md), and [reading receipts again after an upgrade](bugs/rollback-before-a-tablets-upgrade.md).
 
 ## Rules that had asserted 0.3.0's behaviour
 
@@ -41,7 +41,7 @@ An independent reader found the last two rules too wide, and [they were narrowed
 ## At the release
 
 An independent tester checked 40e9f2ba: of 220 promises, 116 held, 65 held in part, 7 were broken and 32 were not checked. That took eight runs under load, six of them rolling upgrades, in which 180,450 captures each reached the feed once.
-Four of those breaks are fixed. The others are [recall behind hidden hits](bugs/open-hidden-hits-in-a-large-region.md), the size of an insert, and syncs of over 5 s beside a paused node.
+Four of those breaks are fixed. The others are [recall behind hidden hits](bugs/hidden-hits-in-a-large-region.md), the size of an insert, and syncs of over 5 s beside a paused node.
 
 Another tester checked 388b816e, on a very busy machine, and found no loss and no wrong answer. Three small mends of rollbacks and partitions came after that commit.
 

@@ -25,7 +25,7 @@ It doesn't stop a record that matches a deleted one, or one in a distant cell. O
 
 ## What is still open
 
-- Receipts name an id by its device and its key. Two ids of one device with one key are [ordered apart](bugs/two-ids-shared-their-order.md), and a receipt's check keeps a write to one from [ending a held capture of the other](bugs/open-receipts-of-two-ids-with-one-key.md).
+- Receipts name an id by its device and its key. Two ids of one device with one key are [ordered apart](bugs/two-ids-shared-their-order.md), and a receipt's check keeps a write to one from [ending a held capture of the other](bugs/receipts-of-two-ids-with-one-key.md).
   Only that device, or the back office, can choose such a pair, and no other device's id is touched. A tablet refuses to add or delete one while it still has its capture of the other.
   Its own unsettled write to one also hides the region's record of the other, though [no other writer's](bugs/own-write-hid-another-writers-record.md).
 - A cursor that has passed through a node of 0.3.0 [knows its hits by 64 bits](bugs/searches-took-equal-hashes-for-one.md).

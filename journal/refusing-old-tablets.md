@@ -1,6 +1,6 @@
 # Refusing the tablets of releases before 0.4.0
 
-**The problem.** Six open bugs needed a tablet of 0.2.0 or 0.3.0. Such a tablet [sends a lost write exactly as it sends a new one](bugs/open-old-tablets-resends.md), so no cloud can judge its uploads rightly after a restore.
+**The problem.** Six open bugs needed a tablet of 0.2.0 or 0.3.0. Such a tablet [sends a lost write exactly as it sends a new one](bugs/old-tablets-resends.md), so no cloud can judge its uploads rightly after a restore.
 Serving 0.2.0 also took a second set of rules for logging a write.
 
 **The choice.** The cloud answers their polls and uploads with 409 `tablet_too_old`. Taking the uploads and refusing only the polls, as was done for 0.1.0, would have kept five of the six bugs.

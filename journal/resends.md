@@ -37,7 +37,7 @@ An upload has the writes of one loss, or none that were sent, and says which. Fo
 The tablet also names the store's time in the lost history's last reply, if that history had confirmed a write which this store lacks. The two had parted by then. Every slot of a later time is therefore the snapshot's own, and none from before the parting is.
 It does so for the writes up to the last confirmed one, and for [those that it has sent and had made by that reply](bugs/unanswered-correction-undid-a-snapshots-delete.md).
 Comparing a slot's date with the write's own time would instead let an earlier delete beat a correction that was made offline.
-After a reboot, a snapshot's time lags by its whole age. So the tablet also names [the latest date that the lost history had shown it](bugs/open-resends-undo-a-snapshots-writes.md).
+After a reboot, a snapshot's time lags by its whole age. So the tablet also names [the latest date that the lost history had shown it](bugs/resends-undo-a-snapshots-writes.md).
 
 Lastly it names the adds that were held, and those are held again whatever the backup's mode is. All others take the region's present mode, as [a token must not share by its own word](bugs/false-resend-is-shared.md).
 
@@ -55,6 +55,6 @@ The first version counted all as resent until the tablet had caught up. The rand
 
 ## What is left
 
-A tablet of 0.3.0 or earlier [names neither a time nor a mode](bugs/open-old-tablets-resends.md).
+A tablet of 0.3.0 or earlier [names neither a time nor a mode](bugs/old-tablets-resends.md).
 A final add that got no reply, or whose open ended first, counts as sent though it may not have arrived.
 A rollback to a version before the resend undoes the repeat, and keeps the resend.

@@ -514,7 +514,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [An odd key failed a bucket's listings](odd-key-failed-listings.md)
 - [A snapshot from before the last restore was never closed](older-snapshot-stayed-open.md)
 - [One write had two times](one-write-had-two-times.md)
-- [A move in two steps stops deletes behind a node of 0.3.0](open-move-behind-an-old-node.md)
+- [A move in two steps stops deletes behind a node of 0.3.0](move-behind-an-old-node.md)
 - [Syncs that were shorter than a flush brought no delete](syncs-shorter-than-a-flush.md)
 - [Open: visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
 - [Paging across a move skipped another region's record](paging-across-a-move-skipped-a-record.md)
@@ -594,25 +594,25 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost reply let a restore share a held capture](lost-reply-shares-a-held-capture.md)
 - [A node of 0.3.0 let in a key that a closed cloud had revoked](old-node-let-a-closed-clouds-key-in.md)
 - [A tablet of 0.2.0 found a deleted region's oldest held captures](old-tablet-missed-a-lost-deletion.md)
-- [An upgrade doubles, or never sends, captures that a release before 0.2.0 had dropped](open-adds-that-an-old-release-dropped.md)
-- [Wrong calendars that leave no trace](open-calendars-that-leave-no-trace.md)
+- [An upgrade doubled, or never sent, captures that a release before 0.2.0 had dropped](adds-that-an-old-release-dropped.md)
+- [Wrong calendars that leave no trace](calendars-that-leave-no-trace.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
-- [A deleted record under a lost index of originals isn't erased](open-erasure-under-a-lost-index.md)
+- [A deleted record under a lost index of originals wasn't erased, even once that was back](erasure-under-a-lost-index.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
-- [Half precision loses vectors whose dimensions have different large offsets](open-half-precision-with-uneven-offsets.md)
+- [Half precision lost vectors whose dimensions have different large offsets](half-precision-with-uneven-offsets.md)
 - [A lone node doesn't notice a full link](open-lone-node-on-a-full-link.md)
-- [A loser isn't counted if its reply is lost and its folder's later write hides the winner](open-loser-behind-a-later-write.md)
-- [A lost newest edition forks a tablet of 0.2.0](open-lost-edition-forks-an-old-tablet.md)
+- [A loser isn't counted if its reply is lost and its folder's later write hides the winner](loser-behind-a-later-write.md)
+- [A lost newest edition forked a tablet of 0.2.0](lost-edition-forks-an-old-tablet.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
-- [Recall is low where a huge value marks missing readings](open-marks-of-missing-values.md)
+- [Recall was low where a huge value marks missing readings](marks-of-missing-values.md)
 - [A node with an empty cache began a cloud on an empty mount point](new-cloud-on-an-empty-mount-point.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
-- [A region that has lost both its originals and its cells publishes no delete](open-originals-and-cells-both-lost.md)
+- [A region that has lost both its originals and its cells publishes no delete](originals-and-cells-both-lost.md)
 - [Lost objects can't be put back after a node of 0.3.0 has run in the closed cloud](putting-back-beside-an-old-node.md)
-- [A receipt ends the held capture of another id with the same key](open-receipts-of-two-ids-with-one-key.md)
+- [A receipt ended the held capture of another id with the same key](receipts-of-two-ids-with-one-key.md)
 - [A restore puts the erasure of a deleted record off](restore-puts-erasure-off.md)
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
-- [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
+- [A record's own content was a conflict if it had no timestamp](same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
 - [A folder downloaded before it heard of its copy's date](two-copies-date-one-open.md)
@@ -620,7 +620,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)
 - [An earlier open's unanswered correction undid a snapshot's delete](unanswered-correction-of-an-earlier-open.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
-- [Recall is low along directions that are fifty times weaker than the rest](open-very-weak-directions.md)
+- [Recall was low along directions that are fifty times weaker than the rest](very-weak-directions.md)
 - [A tablet's write hid another writer's record with the same key](own-write-hid-another-writers-record.md)
 - [Paging across a move skips a new capture](paging-skips-a-new-capture.md)
 - [One panic ended a node's upkeep, or a region's commits](panic-ended-a-nodes-upkeep.md)
@@ -651,13 +651,13 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`match` missed a fraction after a colon or a quote](fraction-after-a-colon-was-missed.md)
 - [One bad read stopped all updates of a backup](one-bad-read-stopped-updates.md)
 - [Open: an earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
-- [Open: the cloud can't tell what a tablet of 0.3.0 or 0.2.0 sends again](open-old-tablets-resends.md)
-- [Open: a second whole restore brings back a record that a snapshot had overwritten](open-second-restore-forgets-a-delete.md)
-- [Open: a newer snapshot's old writes undo later captures](open-newer-snapshot-undoes-later-captures.md)
-- [Open: two more ways in which resends undo a snapshot's own writes](open-resends-misjudge-the-last-reply.md)
-- [Open: an unsent correction loses if the restored region has no write of its tablet](open-unsent-correction-of-a-tablet-without-writes.md)
-- [Open: a lossy restore can land below versions that were issued](open-versions-ahead-of-a-lossy-restore.md)
-- [Open: a setting hides a lost slot, and a whole restore then revives its delete](open-setting-hides-a-lost-slot.md)
+- [The cloud couldn't tell what a tablet of 0.3.0 or 0.2.0 sent again](old-tablets-resends.md)
+- [A second whole restore brought back a record that a snapshot had overwritten](second-restore-forgets-a-delete.md)
+- [A newer snapshot's old writes undid later captures](newer-snapshot-undoes-later-captures.md)
+- [Resends named the wrong last reply, and undid a snapshot's own writes](resends-misjudge-the-last-reply.md)
+- [An unsent correction lost if the restored region had no write of its tablet](unsent-correction-of-a-tablet-without-writes.md)
+- [A lossy restore could land below versions that were issued](versions-ahead-of-a-lossy-restore.md)
+- [A setting hid a lost slot, and a whole restore then revived its delete](setting-hides-a-lost-slot.md)
 - [Open: a fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
 - [Open: a held capture that was never confirmed takes the backup's mode](open-unanswered-held-capture.md)
@@ -670,7 +670,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`match` took a quantity for a list](verb-passed-for-a-plural.md)
 - [A hasty repair gave sound blobs up as lost](hasty-repair-gave-up-sound-blobs.md)
 - [Shared captures were held again only if the backup's region had no write](resends-to-a-new-region-are-held.md)
-- [An upgraded tablet lacks the held captures that a rollback had given back](open-rollback-before-a-tablets-upgrade.md)
+- [An upgraded tablet lacked the held captures that a rollback had given back](rollback-before-a-tablets-upgrade.md)
 - [A whole restore undid a patch that both stores had](whole-restore-drops-a-repeat.md)
 - [A restore read each lost slot again, one at a time](restore-read-lost-slots-one-by-one.md)
 - [A restored folder sent all its writes again, and counted false losers](restored-folder-counted-false-losers.md)
@@ -703,22 +703,22 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A CSV column of words such as `[REDACTED]` was refused](brackets-were-taken-for-lists.md)
 - [Parquet's local times were taken for UTC](local-times-were-taken-for-utc.md)
 - [`enroll --region North`, typed for `north`, made a region that shares](region-in-another-case-shared-captures.md)
-- [A closed cloud's revocation misses a paused node of 0.3.0](open-closed-clouds-revocation-misses-absent-nodes.md)
+- [A closed cloud's revocation misses a paused node of 0.3.0](closed-clouds-revocation-misses-absent-nodes.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
 - [After a lossy restore, a token could share in a region that was set to hold](false-resend-is-shared.md)
 - [A heading that looks like an id hides a missing last id](heading-like-an-id.md)
-- [Recall is just under 0.95 behind a hundred hidden hits in a large region](open-hidden-hits-in-a-large-region.md)
+- [Recall was just under 0.95 behind a hundred hidden hits in a large region](hidden-hits-in-a-large-region.md)
 - [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)
 - [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
 - [A lost edition and a lost blob silently undo a confirmed rollback](lost-edition-undoes-a-rollback.md)
-- [A lost newest floor stops the feed, promotions and backups](open-lost-floor.md)
+- [A lost newest floor stops the feed, promotions and backups](lost-floor.md)
 - [Lost objects that were put back after a revocation left no known way out](lost-objects-added-after-a-revocation.md)
 - [After a restore, a promotion by cursor shares an old tablet's replacement](open-promotion-by-cursor.md)
 - [A new tablet's capture keeps it from downloading while the store only reads](open-unsent-capture-stops-downloads.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
 - [A running node just behind two lost slots gives stale reads](stale-reads-behind-two-lost-slots.md)
-- [A region whose log can't be read stops the erasure of all uploads](open-unreadable-log-stops-erasure-of-uploads.md)
+- [A region whose log can't be read stops the erasure of all uploads](unreadable-log-stops-erasure-of-uploads.md)
 - [The OpenAPI document lacked the code `contended`](openapi-lacked-the-code-contended.md)
 - [A reader that paused for a minute lost its export](paused-reader-lost-its-export.md)
 - [The manual's job shared a rejected capture if an older one arrived after it](promotion-shared-the-capture-that-came-first.md)
@@ -738,11 +738,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost edition silently undoes a confirmed rollback](lost-edition-undid-a-rollback.md)
 - [One region's listed but unfound blob stops the repairs of other regions](one-blob-stopped-other-regions-repairs.md)
 - [The commands can't promote a capture that a late one follows](commands-cannot-promote-a-followed-capture.md)
-- [Open: a correction loses once a fast store's times have come](open-fast-stores-times-have-come.md)
+- [A correction loses once a fast store's times have come](fast-stores-times-have-come.md)
 - [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
 - [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
 - [Promoting a capture that a restore carried over shares its replacement](promotion-of-an-overtaken-capture.md)
-- [Open: resends can still undo a snapshot's own writes](open-resends-undo-a-snapshots-writes.md)
+- [Resends undid a snapshot's own writes](resends-undo-a-snapshots-writes.md)
 - [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)
 - [The manual's job shared a rejected capture if a late one had been corrected](promotion-missed-a-capture-before-its-correction.md)
 - [Punctuation after a list or a code passed for a unit](punctuation-passed-for-a-unit.md)
@@ -762,3 +762,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A cleaned cache kept a node from restarting](cleaned-cache-stopped-a-restart.md)
 - [A gateway's 503 in plain text held a command for minutes](gateways-plain-503.md)
 - [One 503 in a listing of versions stopped a node's start](one-503-in-the-listing-of-versions.md)
+
+## Release 0.5.0
+
+- [A failed sync left a hole in one file of the journal](failed-sync-left-a-hole-in-the-journal.md)
+- [A read from a folder store slowed with its log](folder-store-read-slowed-with-its-log.md)

@@ -10,4 +10,4 @@
 
 **Cost.** The damaged bytes are gone too, so they can't be salvaged by hand. A node of 0.3.0 drops the note, and the blob then stays until the next erasure.
 
-**What is left.** Until its repair, [a lost index of originals](open-erasure-under-a-lost-index.md) keeps every blob that it could name, as those hold sound originals of live records.
+**What is left.** Until its repair, [a lost index of originals](erasure-under-a-lost-index.md) keeps every blob that it could name, as those hold sound originals of live records.

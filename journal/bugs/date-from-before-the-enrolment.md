@@ -12,4 +12,4 @@
 The simulator again demands that an open's writes before its survey beat all that was logged when they were made.
 
 **Cost.** A name and a number for each tablet in the control log's checkpoints. One that a node of 0.3.0 writes drops them.
-A slow calendar that shows a time after the enrolment [is still believed](open-calendars-that-leave-no-trace.md), and for an old name that is the likelier case.
+A slow calendar that shows a time after the enrolment [is still believed](calendars-that-leave-no-trace.md), and for an old name that is the likelier case.

@@ -9,7 +9,7 @@ The choice depends on the vector alone, so a repeat or a resend gives the same b
 As that node doesn't check them, a reader ignores any that are malformed, or that don't round to the frame's own values.
 
 Refusing such an add would have cost a fleet its captures, since a collection's dtype can't change. Searching the tablet's own original would have mended only that tablet.
-[Offsets that differ between dimensions](open-half-precision-with-uneven-offsets.md) were mended later.
+[Offsets that differ between dimensions](half-precision-with-uneven-offsets.md) were mended later.
 
 **Tests.** `shared_captures_with_a_large_offset_are_found_by_their_own_vectors_in_half_precision` and `only_a_vector_that_half_precision_would_blur_arrives_whole_and_bad_remainders_do_no_harm`.
 

@@ -12,4 +12,4 @@ The cloud also looks if the region had a later add, which one folder's uploads n
 
 **Tests.** `a_loser_to_a_held_add_is_counted_though_its_reply_is_lost` and `a_loser_is_counted_though_its_folder_sends_a_later_write_first`.
 
-**Cost.** Such writes may be uploaded twice. [Both faults together](open-loser-behind-a-later-write.md) still hide a loser.
+**Cost.** Such writes may be uploaded twice. [Both faults together](loser-behind-a-later-write.md) still hide a loser.

@@ -8,6 +8,6 @@
 
 **Test.** `only_a_witness_of_the_log_vouches_for_a_version_that_is_not_published`, and `tests/faults/office/lost_edition_forks_tablets.py`.
 
-**Cost.** A tablet of 0.2.0 has no witness, and [stays forked](open-lost-edition-forks-an-old-tablet.md). A tablet that comes from a lost history which no witness can prove any more is now brought in step, without a report, if the number of its version is among those of the kept slots.
+**Cost.** A tablet of 0.2.0 has no witness, and [stays forked](lost-edition-forks-an-old-tablet.md). A tablet that comes from a lost history which no witness can prove any more is now brought in step, without a report, if the number of its version is among those of the kept slots.
 
 An independent test of this fix found that a tablet refuses a step to another manifest of its own version, so that it stayed stuck until the next write. The node now logs an empty version first. See `tests/faults/cloud/damaged_edition_of_an_import_fails_every_sync.py`.

@@ -20,6 +20,6 @@ One sync on 0.4.0 before the loss prevents it.
 2. It was made after the delete, and never sent. The capture must win.
 
 The restored store is the same in both. The folders differ only in their stamps, and a calendar that is fast by another amount makes those equal. The open's date was in the lost store and in the overwritten copy, and both are gone.
-The rule gets the second right, which needs no folder to be put back. `tests/faults/tablet/new_fast_folders_capture_beats_a_delete_after_a_lossy_restore.py` holds that. So this is one of the [calendars that leave no trace](open-calendars-that-leave-no-trace.md).
+The rule gets the second right, which needs no folder to be put back. `tests/faults/tablet/new_fast_folders_capture_beats_a_delete_after_a_lossy_restore.py` holds that. So this is one of the [calendars that leave no trace](calendars-that-leave-no-trace.md).
 
 **Test,** expected to fail: `tests/faults/tablet/restored_fast_folders_capture_undoes_a_delete_after_a_lossy_restore.py`.

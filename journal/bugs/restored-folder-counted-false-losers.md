@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/tablet/restored_folder_sends_all_again_and_counts_false_losers.py`.
 
-**Cost.** A loser whose reply was lost [isn't counted](open-loser-behind-a-later-write.md) if the survey that confirms it is also the first to tell of the winner's time.
+**Cost.** A loser whose reply was lost [isn't counted](loser-behind-a-later-write.md) if the survey that confirms it is also the first to tell of the winner's time.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_lost_tablet_that_is_seconds_off_does_not_beat_its_replacement_at_a_slow_node`, and `tests/faults/tablet/one_slow_node_lets_a_lost_tablet_win.py`.
 
-**Cost.** A correction can be dated back if the tablet's calendar is slow by about as much as the store's time lags, and the node's is slower still. A tablet that is further off [can still win](open-calendars-that-leave-no-trace.md#a-store-that-no-calendar-bears-out).
+**Cost.** A correction can be dated back if the tablet's calendar is slow by about as much as the store's time lags, and the node's is slower still. A tablet that is further off [can still win](calendars-that-leave-no-trace.md#a-store-that-no-calendar-bears-out).

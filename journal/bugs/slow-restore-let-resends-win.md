@@ -8,4 +8,4 @@
 
 **Test.** `tests/faults/office/restore_with_a_slow_calendar_lets_resends_win.py`.
 
-**Cost.** None. [Earlier tablets](open-old-tablets-resends.md) still go by the floor.
+**Cost.** None. [Earlier tablets](old-tablets-resends.md) still go by the floor.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/tablet/slightly_slow_tablet_believes_one_fast_node.py`.
 
-**Cost.** None. A tablet that is slow by more, or has rebooted since it saw the two agree, [still believes the node](open-calendars-that-leave-no-trace.md).
+**Cost.** None. A tablet that is slow by more, or has rebooted since it saw the two agree, [still believes the node](calendars-that-leave-no-trace.md).

@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/tablet/slow_tablet_and_a_lagging_store_let_a_lost_tablet_win.py`.
 
-**Cost.** The folder keeps one more optional number. After a reboot, a slightly slow tablet [believes one fast node again](open-calendars-that-leave-no-trace.md), which takes two wrong calendars.
+**Cost.** The folder keeps one more optional number. After a reboot, a slightly slow tablet [believes one fast node again](calendars-that-leave-no-trace.md), which takes two wrong calendars.

@@ -10,4 +10,4 @@
 
 **Test.** `a_lost_tablet_whose_calendar_is_steadily_fast_does_not_beat_its_replacement`.
 
-**Cost.** None. A folder that never synced [has no such evidence](open-calendars-that-leave-no-trace.md).
+**Cost.** None. A folder that never synced [has no such evidence](calendars-that-leave-no-trace.md).

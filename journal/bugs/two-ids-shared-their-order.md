@@ -10,4 +10,4 @@
 
 **Tests.** `a_devices_two_ids_with_one_key_are_ordered_apart`, `each_of_two_ids_with_one_key_follows_its_own_latest_write` and `a_delete_ends_no_capture_whose_key_only_has_the_same_hash`.
 
-**Cost.** Five bytes for each entry. One that 0.3.0 has written counts for both ids. [Receipts](open-receipts-of-two-ids-with-one-key.md) got the check later.
+**Cost.** Five bytes for each entry. One that 0.3.0 has written counts for both ids. [Receipts](receipts-of-two-ids-with-one-key.md) got the check later.

@@ -11,4 +11,4 @@ Counting repeats again would bring the second loss's bug back, and would delete 
 
 **Tests.** `a_correction_that_was_sent_with_no_reply_undoes_no_write_of_a_snapshot`, and `tests/faults/office/unanswered_correction_undoes_a_snapshots_delete.py`.
 
-**Cost.** Such an add counts as sent though its request may not have arrived, as it does against a write after the restore. No format changes, so [a later open doesn't know of it](open-resends-undo-a-snapshots-writes.md).
+**Cost.** Such an add counts as sent though its request may not have arrived, as it does against a write after the restore. No format changes, so [a later open doesn't know of it](resends-undo-a-snapshots-writes.md).

@@ -14,4 +14,4 @@ Passing it only from a folder that has never synced would have left the loss for
 
 **Tests.** `tests/faults/tablet/uncounted_outage_dates_a_correction_back.py`, `a_correction_wins_though_a_store_that_is_ahead_has_missed_an_outage_since` and `a_correction_wins_though_a_slow_node_bears_out_a_store_that_lags` failed before.
 
-**Cost.** One optional number in a survey's reply. In such a cloud [a lost tablet can win again](open-calendars-that-leave-no-trace.md#a-store-that-no-calendar-bears-out) if the node has restarted since it wrote, as it does in 0.3.0.
+**Cost.** One optional number in a survey's reply. In such a cloud [a lost tablet can win again](calendars-that-leave-no-trace.md#a-store-that-no-calendar-bears-out) if the node has restarted since it wrote, as it does in 0.3.0.

@@ -10,4 +10,4 @@
 
 **Tests.** `upgrade_holds_deletes_behind_all_receipts.py` and `upgraded_tablet_gets_no_delete_on_a_full_disk.py` in `tests/faults/upgrade`.
 
-**Cost.** [That bug](open-rollback-before-a-tablets-upgrade.md) was open again, until tablets asked the cloud first.
+**Cost.** [That bug](rollback-before-a-tablets-upgrade.md) was open again, until tablets asked the cloud first.

@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/operations/writes_after_a_lost_published_slot_vanish.py` failed before.
 
-**Cost.** That first write waits for a read of the newest edition, unless the node has one. Other slots, such as a region's settings, [could still take a lost number](open-setting-hides-a-lost-slot.md).
+**Cost.** That first write waits for a read of the newest edition, unless the node has one. Other slots, such as a region's settings, [could still take a lost number](setting-hides-a-lost-slot.md).

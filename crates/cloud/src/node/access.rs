@@ -45,7 +45,7 @@ impl AccessControl for Cloud {
                 credentials.iter().map(|credential| self.is_in_force(control, credential)),
             )
         };
-        match self.control.read_within(LEASE).map(judge) {
+        match self.control.checked_within(LEASE).map(judge) {
             Some(in_force) if !in_force.contains(&false) => Ok(in_force),
             // A credential that a recent read doesn't know may have been given out since.
             _ => Ok(judge(Box::pin(self.control.refresh_sharing_gap_check()).await?)),

@@ -109,9 +109,13 @@ impl<T: Clone> Coalesced<T> {
 impl<S: super::State> Log<S> {
     /// A tip that covers every append that returned more than `age` ago, if this node has read one.
     pub fn read_within(&self, age: Duration) -> Option<Arc<Tip<S>>> {
-        let is_recent =
-            |last: &Round<crate::Result<_>>| last.outcome.is_ok() && last.began.elapsed() < age;
-        let has_read = self.refreshes.state.lock().last.as_ref().is_some_and(is_recent);
+        self.read_if(|began| began.elapsed() < age)
+    }
+
+    /// The newest tip, if the last read succeeded and the time when it began `is_recent`.
+    pub(super) fn read_if(&self, is_recent: impl Fn(Instant) -> bool) -> Option<Arc<Tip<S>>> {
+        let counts = |last: &Round<crate::Result<_>>| last.outcome.is_ok() && is_recent(last.began);
+        let has_read = self.refreshes.state.lock().last.as_ref().is_some_and(counts);
         self.seen().filter(|_| has_read)
     }
 }

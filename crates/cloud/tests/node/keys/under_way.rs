@@ -1,12 +1,14 @@
 //! Requests that are under way when their key or token is revoked.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::{Pick, Resource, routes, seal};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -63,6 +65,37 @@ async fn a_body_that_comes_after_the_revocation_does_nothing() {
     assert_eq!(Vec::from_iter(answers.iter().map(|answer| answer.status())), [401; 5]);
     assert_eq!(other.region("north").await, (2, 2));
     assert_eq!(other.get("/v1/keys").await["keys"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn upkeep_lets_no_write_past_a_revocation_that_lies_in_two_lost_slots() {
+    // Upkeep then reads the control log several times a second.
+    let cluster =
+        Cluster::new(Tuning { publish_interval: Duration::from_millis(20), ..Tuning::default() });
+    let (behind, ahead) = (cluster.start().await, cluster.start_idle().await);
+    cluster.set_reachable(&behind, false);
+    cluster.set_reachable(&ahead, false);
+    behind.upsert("north", &["a"]).await;
+    let leaked = with_leaked_key(&behind).await;
+    let last_read = cluster.stored("control/slots").await.pop_last().unwrap().0;
+    // The write loses its slot to the revocation, and is checked again.
+    *behind.link.mishap.lock() = Some(("north/slots", Mishap::Frozen(Instant::now() + seconds(5))));
+    let write = leaked.ask("POST /v1/regions/north/changes", upserts(&["b"]));
+    let (answer, ()) = tokio::join!(write, async {
+        wait(2).await;
+        behind.link.cut.send_replace(true);
+        ahead.ok("DELETE /v1/keys/leaked", Value::Null).await;
+        for name in ["u", "v"] {
+            Tablet::enroll(&ahead, name, "north").await;
+        }
+        cluster.kill(&ahead);
+        let slots = cluster.stored("control/slots").await.split_off(&last_read);
+        for name in slots.keys().skip(1).take(2) {
+            cluster.objects.delete(&name.as_str().into()).await.unwrap();
+        }
+        behind.link.cut.send_replace(false);
+    });
+    assert_eq!(answer.0, 500, "{answer:?}");
 }
 
 #[tokio::test(start_paused = true)]

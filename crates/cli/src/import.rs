@@ -119,8 +119,10 @@ async fn preview(
     let Row { number, id, vector, payload, .. } =
         input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
-        Err(error) if error.status().is_some_and(|status| status == 404) => {
-            check_spelling(cloud, region).await?;
+        // The cloud says so if it wouldn't make a region of this name.
+        Err(ClientError::Refused { status, message })
+            if status == 404 && !message.contains("spell it so") =>
+        {
             false
         }
         outcome => outcome?.count > 0 || has_had_captures(cloud, region).await?,
@@ -143,20 +145,6 @@ async fn preview(
          an import into {region} would add {counts}",
         vector.len()
     ))
-}
-
-/// Refuses a new region's name as the cloud would, which hears of no preview for such a region.
-async fn check_spelling(cloud: &Client, new: &str) -> Result<()> {
-    let status = ask(cloud.status()).await?;
-    let is_given_to_a_tablet = status.devices.iter().flat_map(|it| &it.regions).any(|it| it == new);
-    let mut names = status.regions.iter().map(|it| &it.name);
-    match names.find(|&name| name != new && name.eq_ignore_ascii_case(new)) {
-        Some(other) if !is_given_to_a_tablet => bail!(
-            "there is no region {new}, but there is {other}: spell it so, or choose a name that \
-             differs by more than case"
-        ),
-        _ => Ok(()),
-    }
 }
 
 /// Held ones are in no count of records, and yet an import may overwrite them.

@@ -222,6 +222,22 @@ fn a_new_regions_name_may_not_differ_from_a_regions_only_by_case() {
 }
 
 #[test]
+fn a_dry_run_judges_the_case_of_a_name_that_a_tablet_has_had_as_the_import_does() {
+    let site = site();
+    site.write("rows.jsonl", r#"{"id": "a", "vector": [1, 2, 3, 4, 5, 6, 7, 8]}"#);
+    site.run("enroll revoked --region South");
+    site.run("revoke revoked");
+    site.run("enroll moved --region West");
+    site.run("reassign moved --region north");
+    site.run("region south --captures share");
+    site.run("region west --captures share");
+    for flag in ["--dry-run", ""] {
+        site.refuses(&format!("import --region South rows.jsonl {flag}"), &["there is south"]);
+        site.run(&format!("import --region West rows.jsonl {flag}"));
+    }
+}
+
+#[test]
 fn a_tablet_that_had_its_region_before_a_twin_of_that_name_was_made_still_uploads() {
     let site = site();
     let tablet = site.tablet("t", &site.run("enroll t --region South"), "");

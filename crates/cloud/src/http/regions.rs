@@ -63,6 +63,11 @@ pub(super) async fn info(
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
 ) -> Answer<Json<RegionInfo>> {
+    // So an import's dry run learns that the name would be refused, even with a read-only key.
+    cloud.check_spelling(access.control(), &region).await.map_err(|error| match error {
+        Error::Conflict(advice) => Error::NotFound(advice),
+        other => other,
+    })?;
     let (head, published) = caught_up(&cloud, access.control(), &region).await?;
     let unpublished = Manifest { version: head.state.version, ..Manifest::default() };
     let Manifest { version, epoch, count, .. } =

@@ -14,5 +14,6 @@ Indexing no long string without spaces would lose the codes in URLs and pasted l
 
 **Found since.** The `=` of `topOilTempC=85` passed for padding, and now doesn't, as a letter or digit follows it (`reading_with_an_equals_sign_passes_for_base64.py`).
 One `kV` made a long path in capitals base64, which now needs a quarter of small letters (`path_in_capitals_passes_for_base64.py`).
+That rule left out data with many zeros, and among 3,000 such payloads an unrelated record came first for 66 of 90 codes. Zeros give `A`, so a tenth of `AA` now does as well, with at most one sign in 24 bytes (`base64_of_data_with_many_zeros_has_no_asset_codes`).
 
 **Cost.** A search with over four guessed hits takes two rounds. A page of up to four hits can still be all guesses, since a real typo must come first. Base64 of under 128 characters with no padding is still split, as it may be a path.

@@ -44,7 +44,8 @@ fn stretch_len(text: &[u8]) -> usize {
 
 /// Two in five of random base64's bytes are small letters, as many of those have a capital after
 /// them, and it has a sign in 32 bytes. Paths in capitals have fewer small letters, names in camel
-/// case fewer such turns, and lists of codes or ratings more signs.
+/// case fewer such turns, and lists of codes or ratings more signs. Zeros are written as `A`, so data
+/// with many has few small letters too. But it has `AA` all over, and fewer signs than any list.
 fn is_base64(stretch: &str, rest: &str) -> bool {
     let after = rest.trim_start_matches('=');
     // An `=` that a value follows is no padding.
@@ -59,5 +60,7 @@ fn is_base64(stretch: &str, rest: &str) -> bool {
     let is_turn = |(a, b): &(u8, u8)| a.is_ascii_lowercase() && b.is_ascii_uppercase();
     let turns = stretch.bytes().tuple_windows().filter(is_turn).count();
     let runs = stretch.split(SIGNS).filter(|run| !run.is_empty()).count();
-    stretch.len() <= 4 * small && small < 5 * turns && 8 * (runs - 1) <= len
+    let zeros = stretch.bytes().tuple_windows().filter(|&(a, b)| [a, b] == *b"AA").count();
+    (stretch.len() <= 4 * small && small < 5 * turns && 8 * (runs - 1) <= len)
+        || (stretch.len() <= 10 * zeros && 24 * runs.saturating_sub(1) <= len)
 }

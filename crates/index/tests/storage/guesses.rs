@@ -101,6 +101,25 @@ fn base64_has_no_asset_codes_and_is_found_whole() {
 }
 
 #[test]
+fn base64_of_data_with_many_zeros_has_no_asset_codes() {
+    let rng = &mut rng(0);
+    let mut mask = |number: usize| {
+        let share = (number % 10) as f64 / 10.0;
+        let mut byte = |at| {
+            let is_zero =
+                if number < 200 { f64::from(at) < 1600.0 * share } else { rng.random_bool(share) };
+            if is_zero { 0 } else { rng.random::<u8>() }
+        };
+        BASE64_STANDARD.encode(Vec::from_iter((0..1600).map(&mut byte)))
+    };
+    let masks = Vec::from_iter((0..400).map(&mut mask));
+    let snapshot = notes(&Vec::from_iter(masks.iter().map(String::as_str))).snapshot();
+    for code in ('a'..='z').flat_map(|letter| (10..20).map(move |it| format!("{letter}{it}"))) {
+        assert_eq!(search(&[&snapshot], &code, json!({}), 1).iter().find(|it| it.1 >= 1.0), None);
+    }
+}
+
+#[test]
 fn readings_and_paths_in_capitals_do_not_pass_for_base64() {
     let path = "NORTHERN_DISTRICT/WESTFIELD_SUBSTATION/".repeat(4) + "110kV/BRK-7613/FRONT.JPG";
     for note in ["sensor/BRK-7613/topOilTempC=85 at noon", &path] {
@@ -110,8 +129,13 @@ fn readings_and_paths_in_capitals_do_not_pass_for_base64() {
 
 #[test]
 fn long_paths_and_lists_do_not_pass_for_base64() {
-    let starts =
-        ["InspectionPhotos/NorthRegion/", "11kV/33kV/", "ARR-1000/", "d41d8cd98f00b204e98/"];
+    let starts = [
+        "InspectionPhotos/NorthRegion/",
+        "11kV/33kV/",
+        "ARR-1000/",
+        "AAAC1000/",
+        "d41d8cd98f00b204e98/",
+    ];
     for start in
         starts.map(|it| it.repeat(20)).into_iter().chain(["aB3xYz9QwErTy12AbCdEfGh/".into()])
     {

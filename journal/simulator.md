@@ -336,4 +336,4 @@ and 524,288 members in one reply. Limits past which a request is refused are in 
 
 It first demanded that an id always has the same key and time, and failed 7 of seeds 0 to 1,999. In the two that were traced, an open couldn't read a part of its log, and the tablet then lowered those adds' times, as it is meant to. The other five have the same key and a lower time too.
 Allowing any lower time was wrong, as an independent reader showed: a failed write is first seen in a backup, after its retry, and so has the lower time.
-So the check allows one only on a tablet whose log has been out of reach. There it would still miss a reused id with the same key. Comparing the content would close that.
+So the check allows one only on a tablet whose log has been out of reach. The key and the content must be the same there too, so only a retry with the very same content could pass under a reused id.

@@ -1,13 +1,9 @@
 # Open bugs
 
-The README's known issues list them. Most have a file of their own here, whose name starts with `open-`. This page has what no test shows yet.
+The README's known issues list them. Most have a file of their own here, whose name starts with `open-`. This page has what no test shows yet, and [another](struck-leads.md) has the leads that were struck.
 
 ## Seen once or twice
 
-- An upgraded tablet that hadn't synced hid a read-only region's copy of a record until its sync. A wiped and seeded one hid a newer copy while offline.
-- After a wipe on a read-only disk, a restart showed everything again until the next sync.
-- A tablet lost a region after a move away and back, and a kill, among nodes of two releases.
-- After `--accept-loss`, an unsent correction lost to a region's deletion. A tablet that had been upgraded from 0.3.0 had its shared resends held.
 - After a restore that undid a promotion, nodes of 0.4.0 and 0.3.0 gave 410 to each other's new cursors.
 - Beside a node of 0.3.0, copies of one refused patch still got both 404 and 409.
 - Exports got 500 in seven random histories after the loss of the second newest edition, and were wrong in two after rollbacks with damaged editions. One backup failed `verify`. None of these repeated, and all came before [the fix for lost editions](lost-edition-undid-a-rollback.md).
@@ -15,19 +11,15 @@ The README's known issues list them. Most have a file of their own here, whose n
 
 ## Leads
 
-- From reading: upkeep's reads of the control log list nothing, yet renew the lease in `node/access.rs`. So a write that was admitted before a revocation may commit if two slots of that log are lost. Release 0.4.0 has that too.
-- Base64 of data that is mostly zeros has too few small letters to pass for base64, and is split into words as in 0.4.0.
-- An import's dry run judges a region's spelling by the status, which counts revoked tablets and lacks former regions.
 - A tablet still sends `were_shared`, which the cloud now ignores.
 - Four of a tester's random histories of restores, with wrong calendars, differed from its model where 0.3.0 didn't. [Our model](../a-model-of-restores.md) has no wrong calendars.
 - A fast calendar's logged time shifts a whole later open, so a lost tablet's writes may pass its replacement's.
 - A filter on a unique string took five times as long once every search checked what it reads.
 - A node of 0.3.0 drops `Move.slot`, so a later move may inherit an earlier one's time.
-- Recall falls at the edges of float32: under l2 near 1e-24, for a saturated softmax, and for huge dimensions under dot.
 - A command's seven retries count over its whole run, so one import gave up at its eighth scattered 502. About 2% of kills of an import left a rerun with 409.
 - Four stalled writers on a tablet's local port blocked adds for 60 s. After kills on a full disk, about 2% of syncs got 507, in 0.3.0 too.
 - 503s whose messages differ still back off for each region alone. A gateway's 403 with a page of 200 KB costs 117 MB a day.
-- A rollback gets 500 in place of 410 after a lost edition. A restore that 0.3.0 began and 0.4.0 finished may lose entries of the audit.
+- A rollback gets 500 in place of 410 after a lost edition.
 - Two need real Windows, so nobody has tried them. Its check of a certificate may block syncing for 10 s while it fetches revocations. And an export to a network share may report a failure though its file is whole, as a share can't flush a folder.
 
 ## Tests that have become weaker

@@ -22,14 +22,15 @@ An unrelated change can make a seed play differently, so a pass doesn't show a f
 
 ## Seeds 6,000,000 to 6,019,999, on 388b816e
 
-Seven of the 20,000 failed. Only the last is fixed, and has a direct test.
+Seven of the 20,000 failed. The last is fixed, and has a direct test. 6015110 and 6011822 were faults of checks. On that commit both fail with the old checks, and pass with the mended ones.
 
 | Seed | What is seen |
 | --- | --- |
 | 6000457 | After healing, the cloud finds a shared capture that its tablet had deleted and written anew, on an emptied folder whose log was then unreadable for a while. The tablet reported a write that lost. It may be a real loss. |
-| 6002501, 6015110 | A tablet has become incomplete, as in [a known issue](old-snapshot-marks-damage.md). |
+| 6002501 | A tablet has become incomplete, as in [a known issue](old-snapshot-marks-damage.md). |
+| 6015110 | A write failed as a tablet joined a region, so it rightly said `complete: false` while its status listed the old regions. The check now allows that if a disk fault has struck since the open, and the tablet lacks a region that it has been given. |
 | 6009808 | A restore reports that it can't carry a rollback over, which the check no longer excuses under a fresh backup. |
-| 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. |
+| 6011822 | In a race of two copies with wrong calendars, a region lacks an id, and the model allows no outcome at all. It put the back office's delete above the writes of every region, and now only above those of its own, as the cloud does. |
 | 6019389 | An open is refused, as the disk reads neither file of the journal. That may be the price of [no longer guessing that one is unwritten](harmed-journal-passed-for-unwritten.md). |
 | 6019674 | After a restore, a tablet lacked one of its captures. That was [a failed write's id that was used again](failed-writes-id-was-reused.md), and is fixed. |
 

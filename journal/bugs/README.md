@@ -718,6 +718,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
 - [A running node just behind two lost slots gives stale reads](stale-reads-behind-two-lost-slots.md)
+- [Upkeep's reads let a revoked caller's write past two lost slots](upkeep-renewed-the-lease.md)
+- [Leads that were struck](struck-leads.md)
 - [A region whose log can't be read stops the erasure of all uploads](unreadable-log-stops-erasure-of-uploads.md)
 - [The OpenAPI document lacked the code `contended`](openapi-lacked-the-code-contended.md)
 - [A reader that paused for a minute lost its export](paused-reader-lost-its-export.md)

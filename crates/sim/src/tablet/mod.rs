@@ -95,6 +95,8 @@ pub(crate) struct Tablet {
     offline: Arc<AtomicBool>,
     /// A disk fault that is waiting for its write, and how many had struck before it.
     armed: Option<(Fault, u64)>,
+    /// How many had struck when it last opened.
+    faults_at_open: u64,
     running: Option<(Engine, Process)>,
     /// A search whose pages its app is going through.
     pages: Option<Pages>,
@@ -160,6 +162,7 @@ impl Tablet {
             clock: WallClock::new(&world.sim),
             offline: Arc::default(),
             armed: None,
+            faults_at_open: 0,
             running: None,
             pages: None,
         }
@@ -239,6 +242,7 @@ impl Tablet {
         };
         let engine = Engine::open(self.host(), Arc::new(link), Path::new(FOLDER), &options)?;
         self.may_miss_log = self.has_unreadable_log();
+        self.faults_at_open = self.disk.counters().faults;
         self.has_synced = false;
         self.has_opened_in_outage = self.may_miss_log;
         // It names no version until it has the receipts of any adds that it finds later.

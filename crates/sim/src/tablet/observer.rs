@@ -26,7 +26,7 @@ pub(crate) struct LinkObserver {
     /// The captures that it has sent.
     pub uploads: Mutex<BTreeSet<Tag>>,
     /// What each write id has named, on any of its disks.
-    writes: Mutex<BTreeMap<WriteId, [u64; 2]>>,
+    writes: Mutex<BTreeMap<WriteId, [u64; 3]>>,
     /// Whether a part of its capture log has ever been out of reach.
     has_missed_log: Mutex<bool>,
     /// The 64-bit numbers in the cloud's replies, among which are the hashes in its receipts.
@@ -85,7 +85,7 @@ impl LinkObserver {
             let first = *writes.entry(id).or_insert(write);
             // An add that an open couldn't read comes back with no later time than that open's.
             let is_lowered =
-                *self.has_missed_log.lock() && first[0] == write[0] && write[1] < first[1];
+                *self.has_missed_log.lock() && first[..2] == write[..2] && write[2] < first[2];
             if first != write && !is_lowered {
                 let name = &self.name;
                 self.world.sim.fail(anyhow!("{name}'s {id:?} names {first:?} and {write:?}"));

@@ -216,7 +216,6 @@ impl<T: Tablet> Syncer<T> {
         let head = UploadHead {
             questions,
             witnesses: self.witnesses_of_writes(destination, budget),
-            asks_mode: Some(true),
             asks_others: Some(true),
             ..Default::default()
         };
@@ -262,6 +261,8 @@ impl<T: Tablet> Syncer<T> {
         head: UploadHead,
         budget: &Budget,
     ) -> Attempt<Answer> {
+        // A node takes a head without this for one of release 0.3.0.
+        let head = UploadHead { asks_mode: Some(true), ..head };
         // Parts cost more in all, and an app may close before its next sync.
         let is_affordable = budget.allows(seal(&head).len() as u64 + 2 * MESSAGE_BYTES);
         let limit = if is_affordable { &Budget::default() } else { budget };

@@ -224,7 +224,9 @@ impl Race<'_> {
             .call::<Written>("POST", &format!("regions/{region}/changes"), body)
             .await
             .required()?;
-        let write = self.order.write(&id, tag, self.order.logged());
+        // A delete is timed by its own region, and an upsert also by the tablet's deletes elsewhere.
+        let read = if tag.is_some() { &REGIONS[..] } else { &[region] };
+        let write = self.order.write(&id, tag, self.order.logged_in(read));
         self.times.note_office_write(&self.order, write, region);
         self.order.log(write, region);
         self.check_cloud().await.map(drop)

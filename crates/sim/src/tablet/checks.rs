@@ -257,7 +257,11 @@ impl Tablet {
         let is_in_repair = self.may_have_index_damage() || self.may_miss_log || self.is_dead();
         let mut departed = self.observer.departed.lock();
         departed.retain(|&region| !versions.contains_key(region));
-        let may_lack_some = is_in_repair || regions.iter().any(|it| departed.contains(&**it));
+        // If its disk fails as it joins a region, the status goes on listing the old ones.
+        let is_half_joined = self.disk.counters().faults > self.faults_at_open
+            && self.regions.iter().any(|it| departed.contains(it));
+        let may_lack_some =
+            is_in_repair || is_half_joined || regions.iter().any(|it| departed.contains(&**it));
         drop(departed);
         let (missed, keeps_writes) = (self.missed_captures(), self.keeps_writes());
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");

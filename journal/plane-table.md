@@ -9,7 +9,7 @@ planes, a search needs the count that such a row exceeds no more often than that
 | --- | --- |
 | Drawing 20,000 pairs, as the prototype did | It takes seconds for each of 64 widths, and 40 draws decide a risk of 0.2%. |
 | Stored tables | 20 KB for each width, and nobody could check them by reading. |
-| Independent tosses, with each plane's own chance | The row's noise is at right angles to the query, so the tosses offset each other. By the formula, that takes away a fifth to a half of the variance at 90 to 150 planes of 384. Leaving it out wastes planes. |
+| Independent tosses, with each plane's own chance | The row's noise is at right angles to the query, so the tosses offset each other. By the formula, that takes away nearly half of the variance at 90 to 150 planes of 384. Leaving it out wastes planes. |
 | **Three cumulants and the Cornish-Fisher expansion** | 1 to 2.5 ms for all five risks of a width, with `libm` alone. |
 
 The variance has four terms: the tosses, less their tie to each other, plus the spread of the query's largest values, plus the error of the length that is estimated from a row's scale.

@@ -128,15 +128,9 @@ fn rows_at_the_least_cosine_are_dropped_within_the_risk() {
 }
 
 #[test]
-#[ignore = "it takes ten minutes, so run it after a change to the table or the rotation"]
+#[ignore = "it takes a quarter of an hour, so run it after a change to the table or the rotation"]
 fn the_risk_holds_at_every_width() {
-    std::thread::scope(|scope| {
-        for first in 1..=4 {
-            scope.spawn(move || {
-                (first..=64).step_by(4).for_each(|at| assert_risks_hold(64 * at, 20_000))
-            });
-        }
-    });
+    (64..=4096).step_by(64).for_each(|width| assert_risks_hold(width, 20_000));
 }
 
 #[test]

@@ -62,7 +62,7 @@ The bits are derived from the full codes and kept beside the planes. Only rows t
 | mean of five | 397 / 1,119 | 86 / 165 | 0.9925 | 0.9940 |
 | noisy | 1,070 / 7,510 | 103 / 332 | 0.9885 | 0.9905 |
 
-They cost 118 MB of heap, so a code is twice as often on the disk, and easy queries read a few pages more. After each open upkeep reads all the codes once, which is 600 MB more from the disk, and a few processor seconds.
+They cost 118 MB of heap, so a code is twice as often on the disk, and easy queries read a few pages more. After each open upkeep reads all the codes once, which is 600 to 900 MB more from the disk, and a few processor seconds.
 Planes that are derived again keep the bits of every row whose one-bit code is the same. A full code that doesn't give its leaf's scale may be damaged, and its row keeps the first estimate.
 
 So an index gets them only if its codes don't fit, and only under the planes' own rule for sparing memory. That rules out 512 MB, where they would gain most: they would leave about 110 MB for all else,

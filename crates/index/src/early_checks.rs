@@ -18,7 +18,9 @@ pub(crate) fn are_worthwhile(snapshot: &Snapshot, store: &BlobStore) -> bool {
 pub(crate) fn step(snapshot: &Snapshot, store: &BlobStore) -> bool {
     let Snapshot { records, search_index, .. } = snapshot;
     let (branches, trust) = (search_index.part(records).branches, records.trust());
-    if !branches.iter().flat_map(|branch| &branch.leaves).all(|leaf| leaf.is_intact(trust)) {
+    // Deriving planes has checked their leaves, which may have left the memory since.
+    let bare = branches.iter().filter(|branch| branch.cover.is_none());
+    if !bare.flat_map(|branch| &branch.leaves).all(|leaf| leaf.is_intact(trust)) {
         records.note_damage();
         return false;
     }

@@ -56,7 +56,9 @@ enum Task {
     Convert,
     Purge,
     MaintainLeaves,
+    DeriveMagnitudes,
     Check,
+    TidyCache,
 }
 
 impl Index {
@@ -186,10 +188,12 @@ impl Index {
     }
 
     /// Damage that no repair mends would otherwise keep it trying for ever.
+    fn may_derive(&self) -> bool {
+        self.failed_derivations < TRIES_OF_A_CHANGE && !self.last.is_damaged()
+    }
+
     fn lacks_planes(&self) -> bool {
-        self.failed_derivations < TRIES_OF_A_CHANGE
-            && !self.last.is_damaged()
-            && self.last.search_index.lacks_planes(&*self.disk)
+        self.may_derive() && self.last.search_index.lacks_planes(&*self.disk)
     }
 
     /// What is due, the most urgent first.
@@ -214,9 +218,14 @@ impl Index {
             (Task::Purge, records.needs_purge()),
             (Task::Compact, garbage == Garbage::Due),
             (
+                Task::DeriveMagnitudes,
+                self.may_derive() && search_index.lacks_magnitudes(records, &*self.disk),
+            ),
+            (
                 Task::Check,
                 self.has_unchecked_blobs && early_checks::are_worthwhile(&self.last, store),
             ),
+            (Task::TidyCache, store.is_cache_untidy()),
         ];
         tasks.into_iter().filter(|&(_, is_due)| is_due).map(|(task, _)| task)
     }
@@ -265,8 +274,10 @@ impl Index {
             _ => task,
         };
         // A repair that leaves damage would otherwise take turns with the checks for ever.
-        self.has_unchecked_blobs |=
-            !matches!(task, Task::Repair | Task::DerivePlanes | Task::Warm | Task::ReviewCache);
+        self.has_unchecked_blobs |= !matches!(
+            task,
+            Task::Repair | Task::DerivePlanes | Task::Warm | Task::ReviewCache | Task::TidyCache
+        );
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, .. } = &mut change;
         match task {
@@ -282,6 +293,19 @@ impl Index {
             }
             Task::ReviewCache => {
                 store.review_cache(true);
+                return Ok(());
+            }
+            Task::DeriveMagnitudes => {
+                drop(change);
+                let Snapshot { records, search_index, .. } = &mut self.last;
+                search_index.derive_magnitudes(records);
+                self.failed_derivations += usize::from(records.is_damaged());
+                self.store.review_cache(false);
+                return Ok(());
+            }
+            Task::TidyCache => {
+                drop(change);
+                self.store.set_planed(self.last.search_index.planed_blobs());
                 return Ok(());
             }
             Task::Check => {
@@ -324,7 +348,7 @@ impl Index {
         let has_grown = search_index.derive_planes(records, &*self.disk);
         self.failed_derivations += usize::from(records.is_damaged());
         if has_grown {
-            self.store.review_cache(false);
+            self.store.set_planed(search_index.planed_blobs());
         }
     }
 

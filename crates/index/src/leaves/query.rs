@@ -39,7 +39,7 @@ pub(crate) struct CodeTerms {
     offset: f32,
     /// The query's part along the centroid is known exactly, so the codes need only estimate its
     /// residual, `point - along * centroid`.
-    along: f32,
+    pub along: f32,
     /// The standard error of a code's distance, for each unit of the code's scale.
     pub error: f32,
 }

@@ -141,6 +141,17 @@ impl Tree {
         *branch = Arc::new(Branch::clone(branch).covered(cover));
     }
 
+    /// The blobs that searches don't read, since planes answer for them.
+    pub fn planed_blobs(&self) -> impl Iterator<Item = BlobId> {
+        let covered = self.branches.iter().filter_map(|it| Some((it, it.cover.as_ref()?)));
+        covered.flat_map(|(branch, cover)| {
+            let base = |leaf: &Leaf| BlobId { kind: LISTS[Leaf::BASE], number: leaf.number };
+            let leaves = branch.leaves.iter().zip(cover.places(&branch.leaves));
+            let bases = leaves.filter_map(move |(leaf, place)| place.map(|_| base(leaf)));
+            bases.chain([BlobId { kind: BRANCH, number: branch.number }])
+        })
+    }
+
     pub fn take_number(&mut self) -> u32 {
         self.totals.next = self.totals.next.wrapping_add(1);
         self.totals.next

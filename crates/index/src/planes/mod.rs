@@ -17,6 +17,7 @@ mod centred;
 mod centres;
 mod cover;
 mod derive;
+mod magnitudes;
 mod memory;
 
 use std::fmt;
@@ -28,6 +29,7 @@ use cellsync_kernels::planes::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, row_bytes};
 pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
 pub(crate) use self::cover::{Change, Cover};
+pub(crate) use self::magnitudes::{Magnitudes, Rough};
 use self::memory::Lines;
 use crate::records::Row;
 

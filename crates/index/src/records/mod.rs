@@ -83,6 +83,8 @@ pub(crate) struct Records {
     pub page_watch: PageWatch,
     /// See [`BlobStore::are_codes_on_disk`].
     are_codes_on_disk: Arc<AtomicBool>,
+    /// See [`BlobStore::are_planed_leaves_on_disk`].
+    pub are_planed_leaves_on_disk: Arc<AtomicBool>,
     /// See [`crate::Snapshot::distrusted`].
     pub is_distrusted: bool,
     /// See [`crate::Snapshot::hides_unread_records`].
@@ -126,6 +128,7 @@ impl Records {
             is_damaged: Arc::new(head.is_damaged.into()),
             page_watch: store.page_watch(),
             are_codes_on_disk: store.are_codes_on_disk(),
+            are_planed_leaves_on_disk: store.are_planed_leaves_on_disk(),
             is_distrusted: false,
             hides_unread: false,
             anchors_swept_at: head.anchors_swept_at,

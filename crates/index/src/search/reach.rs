@@ -5,7 +5,7 @@ use cellsync_kernels::{prefetch, prefetch_start};
 use super::scope::Scope;
 use super::unscanned::Portion;
 use crate::leaves::{CodeTerms, Leaf, LeafPosition};
-use crate::planes::{Centred, Change, Cover, Planes};
+use crate::planes::{Centred, Change, Cover, Magnitudes, Planes};
 
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 4;
@@ -52,6 +52,7 @@ impl Reach {
 /// A branch that has planes.
 pub(super) struct Planed<'a> {
     pub planes: &'a Planes,
+    pub magnitudes: Option<&'a Magnitudes>,
     /// Its position among the part's branches, and that of its [`Centred`] query.
     branch: u32,
     pub query: usize,
@@ -116,7 +117,8 @@ impl<'a> Planed<'a> {
         let mut distances = Vec::with_capacity(reaches.len());
         distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
         distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        Planed { planes, branch, query: number, reaches, is_tested, distances }
+        let magnitudes = cover.magnitudes.as_deref();
+        Planed { planes, magnitudes, branch, query: number, reaches, is_tested, distances }
     }
 
     /// Whether a leaf may have a hit that is yet to be tested.

@@ -5,6 +5,7 @@
 
 use std::mem::replace;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
 use itertools::Itertools;
@@ -210,7 +211,8 @@ impl<'a> Sieve<'a> {
         let is_untestable = |sieve: &Sieve<'_>, at| sieve.lines_per_line(at, table, limit) > whole;
         let count = sample.leaves.iter().filter(|&&at| is_untestable(self, at)).count();
         let are_many = count * sample.stride * UNTESTABLE_ONE_IN >= self.leaf_count();
-        if are_many && most_lines(scope) >= whole {
+        let is_on_disk = scope.part.records.are_planed_leaves_on_disk.load(Relaxed);
+        if are_many && !is_on_disk && most_lines(scope) >= whole {
             for branch in 0..self.branches.len() {
                 for leaf in 0..self.branches[branch].reaches.len() {
                     if self.branches[branch].is_left(leaf, limit)

@@ -14,7 +14,7 @@ use super::scope::Scope;
 use super::sieve::{Place, Sieve};
 use super::traffic::Stage;
 use crate::filter::Selection;
-use crate::planes::{Centred, Groups, Tail, slot_bytes};
+use crate::planes::{Centred, Groups, Rough, Tail, slot_bytes};
 
 /// How many lines are counted together.
 const BATCH_LINES: usize = 32;
@@ -74,6 +74,7 @@ impl Sifting {
             batches.flat_map(|it| it.chunks(it.len().div_ceil(it.len().div_ceil(BATCH_LINES))));
         let (mut counting, mut estimating): (Option<Branch<'_>>, Option<Branch<'_>>) = (None, None);
         let (mut opened, mut plane_lines, mut filtered, mut rows) = (0, 0, 0, 0);
+        let (mut rough, mut finer) = (Vec::new(), Vec::new());
         for batch in batches.chain([&[][..]; 2]) {
             let planning = batch.first().map(|first| {
                 let planed = &sieve.branches[first.branch as usize];
@@ -88,7 +89,7 @@ impl Sifting {
                 if let Some((branch, four)) =
                     estimating.zip(products.as_mut().and_then(Products::next))
                 {
-                    self.estimate(scope, branch, four, harvest);
+                    self.estimate(scope, branch, four, harvest, &mut rough);
                 } else if let Some((branch, place)) = planning.zip(places.next()) {
                     filtered +=
                         usize::from(self.plan(scope, branch, place.line, filter_over, planned));
@@ -103,6 +104,8 @@ impl Sifting {
                 planes::count_while(isa, &query.prepared, planes, tests, found, &mut || _ = step());
             }
             while step() {}
+            estimating.inspect(|&branch| refine(branch, &rough, &mut finer, harvest));
+            rough.clear();
             plane_lines += planned.iter().map(|test| usize::from(test.planes)).sum::<usize>();
             (opened, rows) = (opened + batch.len(), rows + found.len());
             (counting, estimating) = (planning, counting);
@@ -177,6 +180,7 @@ impl Sifting {
         (planed, query): Branch<'_>,
         (slots, products): (&[u32], [f32; 4]),
         harvest: &mut Harvest,
+        rough: &mut Vec<Rough>,
     ) {
         let (width, codes) = (scope.query.width(), planed.planes.codes());
         let (slot_bytes, margin) = (slot_bytes(width), scope.part.rule.margin);
@@ -193,8 +197,28 @@ impl Sifting {
                 // A margin that is wider than reranking's counts as a greater error.
                 let (error, part) = ((margin / WIDEST_MARGIN).max(1.0) * error, scope.number);
                 harvest.candidates.push(Candidate { estimate, error, part, row });
+                if planed.magnitudes.is_some() {
+                    let (along, error) = (reach.terms.along, scale * reach.terms.error);
+                    rough.push(Rough { slot, scale, product, along, error });
+                }
             }
         }
+    }
+}
+
+/// Gives the last candidates of a `harvest`, which are `rough`, the estimates of two bits a value.
+fn refine(
+    (planed, query): Branch<'_>,
+    rough: &[Rough],
+    products: &mut Vec<f32>,
+    harvest: &mut Harvest,
+) {
+    let Some(magnitudes) = planed.magnitudes else { return };
+    let changes = magnitudes.refine((&query.prepared, query.pull), rough, products);
+    let first = harvest.candidates.len() - rough.len();
+    for (candidate, (change, less_error)) in harvest.candidates[first..].iter_mut().zip(changes) {
+        candidate.estimate += change;
+        candidate.error -= less_error;
     }
 }
 

@@ -2,6 +2,7 @@
 //! planes, and the stop rule that calibration chose for them.
 
 mod hint;
+mod magnitudes;
 mod maintenance;
 mod planes;
 

@@ -6,6 +6,7 @@ use cellsync_host::Disk;
 use rayon::prelude::*;
 
 use super::SearchIndex;
+use crate::blob_store::BlobId;
 use crate::leaves::Branch;
 use crate::planes::{Centres, Cover, Planes, heap_bytes};
 use crate::records::Records;
@@ -19,6 +20,12 @@ const STEP_ROWS: usize = 250_000;
 /// Planes can't be evicted, so an index gets them only if they leave this much memory for all else,
 /// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
+
+/// Whether the heap may grow by so many `bytes`.
+pub(super) fn has_room_for(bytes: u64, disk: &dyn Disk) -> bool {
+    let spared = SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
+    disk.cache_bytes() >= bytes + spared
+}
 
 impl SearchIndex {
     /// Whether [`SearchIndex::derive_planes`] has anything to do.
@@ -37,13 +44,17 @@ impl SearchIndex {
         let centres = self.centres(records);
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
-        let derived: Vec<_> = due
-            .par_iter()
-            .map(|&at| Planes::derive(&branches[at].leaves, centres.of(&branches[at]), records))
-            .collect();
-        for (at, planes) in due.into_iter().zip(derived) {
-            let is_intact = planes.is_some();
-            self.tree.cover(at, planes.map(Cover::new));
+        let derive = |branch: &Branch| {
+            let cover = Cover::new(Planes::derive(&branch.leaves, centres.of(branch), records)?);
+            Some(match branch.cover.as_ref().filter(|former| former.magnitudes.is_some()) {
+                Some(former) => cover.refined(&branch.leaves, records, Some(former)),
+                None => cover,
+            })
+        };
+        let derived: Vec<_> = due.par_iter().map(|&at| derive(&branches[at])).collect();
+        for (at, cover) in due.into_iter().zip(derived) {
+            let is_intact = cover.is_some();
+            self.tree.cover(at, cover);
             if !is_intact || self.tree.branches[at].cover.is_none() {
                 records.note_damage();
             }
@@ -61,11 +72,15 @@ impl SearchIndex {
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
         let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
         let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
-        let spared = || SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
-        if bytes > 0 && disk.cache_bytes() < bytes + spared() {
+        if bytes > 0 && !has_room_for(bytes, disk) {
             due.retain(|&at| branches[at].cover.is_some());
         }
         due
+    }
+
+    /// The blobs that searches don't read, since planes answer for them.
+    pub fn planed_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.tree.planed_blobs()
     }
 
     fn rows_of(&self, branch: &Branch) -> usize {

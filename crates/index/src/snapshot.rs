@@ -129,12 +129,6 @@ impl Snapshot {
         self.search_index.is_settled(&self.records)
     }
 
-    /// Says which records share each leaf, for [`crate::Transaction::follow_hint`], in about 17
-    /// bytes a record. There is none until it [is settled](Snapshot::is_settled).
-    pub fn leaf_hint(&self) -> Option<Vec<u8>> {
-        self.search_index.hint(&self.records)
-    }
-
     /// The same commit, for a disk of which nothing is assumed. A search checks all the leaves and
     /// shards that it reads, and not only those that it is the first to.
     pub fn distrusted(mut self) -> Snapshot {

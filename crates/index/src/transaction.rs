@@ -8,7 +8,7 @@ use cellsync_codec::{
 };
 
 use crate::blob_store::{BlobStore, Label, Purpose};
-use crate::leaves::{Assignment, Load};
+use crate::leaves::Assignment;
 use crate::records::{Draft, Row};
 use crate::search_index::SearchIndex;
 use crate::{Error, Result, Snapshot};
@@ -24,7 +24,6 @@ pub struct Transaction<'a> {
     pub(crate) search_index: SearchIndex,
     /// The rows from here on are not in the leaves yet.
     searchable_end: Row,
-    load: Load,
     last: &'a mut Snapshot,
     has_failed: bool,
     /// What its inserts and new anchors count as.
@@ -35,16 +34,14 @@ impl<'a> Transaction<'a> {
     pub(crate) fn new(store: &'a mut BlobStore, last: &'a mut Snapshot) -> Transaction<'a> {
         let (draft, search_index) = (Draft::new(last.records.clone()), last.search_index.clone());
         let searchable_end = last.records.end();
-        let (load, adding) = (Load::default(), Purpose::Growing);
         Transaction {
             store,
             draft,
             search_index,
             searchable_end,
-            load,
             last,
             has_failed: false,
-            adding,
+            adding: Purpose::Growing,
         }
     }
 
@@ -108,22 +105,6 @@ impl<'a> Transaction<'a> {
         self.attempt(|this| this.draft.regroup(place, this.store))
     }
 
-    /// Says what the inserted records are part of. It affects only speed.
-    pub fn set_load(&mut self, load: Load) {
-        self.load = load;
-    }
-
-    /// Takes the leaves of another index with about the same records, from its
-    /// [`Snapshot::leaf_hint`]. That is far less work than the rebuild which follows a bulk load.
-    /// A hint that is stale, unreadable or wrong changes nothing, and upkeep then rebuilds as usual.
-    pub fn follow_hint(&mut self, hint: &[u8]) -> Result<()> {
-        self.store.set_purpose(Purpose::Growing);
-        self.attempt(|this| {
-            let records = this.preview(Bytes::new())?.records;
-            this.search_index.follow(hint, &records, this.store)
-        })
-    }
-
     /// Each cell's sum so far, by cell number. Cells past the end are empty.
     pub fn cells(&self) -> &[CellSum] {
         self.draft.records.sums()
@@ -148,7 +129,7 @@ impl<'a> Transaction<'a> {
         self.draft.flush(self.store)?;
         let records = self.draft.records.clone();
         let rows = self.searchable_end..records.end();
-        self.search_index.insert(rows, self.load, &records, self.store)?;
+        self.search_index.insert(rows, &records, self.store)?;
         self.searchable_end = records.end();
         Ok(Snapshot {
             records,

@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::Metric;
 use cellsync_kernels::{Isa, signs};
 use rayon::prelude::*;
 
 use super::branch::Branch;
-use super::centroid::Centroid;
 use super::points::{Points, THREAD_POINTS};
 use super::query::{LocalTable, PreparedQuery};
 use super::route::{LeafPosition, Probe, Router};
@@ -16,13 +14,10 @@ use crate::records::{Records, Row};
 
 /// How many of the nearest leaves a point is routed to. The estimates are noisy, and a point that fits
 /// no leaf well is about as near to dozens.
-pub(super) const CANDIDATES: usize = 32;
+const CANDIDATES: usize = 32;
 
-/// A member that is farther from its own centroid than from this many others is misplaced.
+/// How many of the nearest leaves a survey looks through.
 const NEAREST_LEAVES: usize = 3;
-
-/// Squared distances within this ratio are as good as equal.
-const SLIP: f32 = 1.02;
 
 /// A point is tied if so many other leaves' squared distances are within this ratio of the nearest's.
 const RIVALS: usize = 7;
@@ -40,7 +35,7 @@ pub(crate) struct Assignment {
 
 impl Assignment {
     /// Chooses from the leaves around a point, nearest first.
-    pub(super) fn among(branches: &[Arc<Branch>], nearest: &[Probe]) -> Assignment {
+    fn among(branches: &[Arc<Branch>], nearest: &[Probe]) -> Assignment {
         // Only a damaged branch ranks nothing, and then any leaf will do until it is mended.
         let Some((&Probe { position: leaf, distance, .. }, others)) = nearest.split_first() else {
             return Assignment::default();
@@ -105,22 +100,5 @@ impl Tree {
         }
         signs::smallest(Isa::best(), &estimates, k, &mut best);
         best.iter().filter_map(|&at| Some(Row::from_le_bytes(*rows[at as usize]?))).collect()
-    }
-}
-
-/// Makes a test of whether a point, whose leaf in `branches` had an `old` centroid, would be
-/// misplaced around a `new` one.
-pub(super) fn misplacement_test(
-    branches: &[Arc<Branch>],
-    [old, new]: [&Centroid; 2],
-) -> impl FnMut(&[f32]) -> bool {
-    let (mut query, mut router) = (PreparedQuery::default(), Router::default());
-    move |point| {
-        query.set(point, Metric::L2);
-        let [before, now] = [old, new].map(|centroid| query.distance(centroid));
-        now > SLIP * before && {
-            let nearest = router.nearest_widely(branches, point, NEAREST_LEAVES);
-            nearest.get(NEAREST_LEAVES - 1).is_some_and(|last| now > SLIP * last.distance)
-        }
     }
 }

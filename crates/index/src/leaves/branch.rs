@@ -11,7 +11,6 @@
 //! | 20 each | the [`Head`] of its own centroid, then of each leaf's |
 //! | 4 | how many leaves it has |
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -20,13 +19,13 @@ use bytes::Bytes;
 use cellsync_codec::{Metric, Space};
 use cellsync_kernels::signs::{LANES, block_bytes};
 
-use super::centroid::{Centroid, Encoder, Shape, aligned};
+use super::centroid::{Centroid, Encoder, Shape};
 use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
-use crate::records::{Records, Row};
+use crate::records::Records;
 
-/// The records that are nearest to one centroid.
+/// Some records around one centroid.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
@@ -105,11 +104,6 @@ impl Leaf {
     #[inline]
     pub fn lists(&self, width: usize) -> [PostingList<'_>; 2] {
         self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
-    }
-
-    /// Its rows, live or dead.
-    pub fn members(&self, width: usize) -> impl Iterator<Item = Row> {
-        self.lists(width).into_iter().flat_map(PostingList::members)
     }
 
     /// How many rows it has, live or dead.
@@ -195,12 +189,6 @@ impl Branch {
         Some(Branch { centroid, number, blob, check, by_distance, by_product, loose, leaves })
     }
 
-    /// A branch for routing to `leaves`, which is kept in memory alone.
-    pub fn in_memory(space: &Space, leaves: &[Leaf]) -> Arc<Branch> {
-        let blob = aligned(&Branch::write(space, 0, leaves));
-        Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))
-    }
-
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.
     pub fn read_for(space: &Space, blob: &Bytes, leaves: &[Leaf]) -> Option<Branch> {
         let mut branch = Branch::read(space, blob)?;
@@ -236,6 +224,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::leaves::centroid::aligned;
 
     proptest! {
         #[test]

@@ -1,33 +1,31 @@
-//! Making new leaves for many rows at once. These are *loose*: their rows may be nearer to
-//! other leaves, until the next rebuild.
+//! Making new leaves for many rows at once. Unless those are most of their cells, the leaves are
+//! *loose*: their rows may be nearer to other leaves, until the next rebuild.
 
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
-use super::new_leaf::{Batch, LEAF_ROWS, NewLeaf};
-use super::points::{Points, divide, piece_len};
+use super::grouping;
+use super::new_leaf::{Batch, NewLeaf};
+use super::points::{Points, piece_len, towards_pieces};
+use super::rebuild::Groups;
 use super::route::Router;
-use super::tree::{BRANCH_LEAVES, Tree};
+use super::tree::Tree;
 use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
 
-/// How many consecutive rows of a first load are clustered together: about two cells.
-const CLUSTERED_ROWS: usize = 2048;
+/// The fewest rows that are tried as new leaves.
+pub(super) const BULK_ROWS: usize = 4096;
 
 /// How many of a new leaf's members are compared with the old leaves.
 const SAMPLED: usize = 6;
 
-/// What many records that arrive together are part of, which decides the care that their leaves get.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Load {
-    /// They come in any order, and their leaves may have to last.
-    #[default]
-    Ordinary,
-    /// They come cell by cell into a new index, which will be rebuilt at the end.
-    First,
-    /// The same, but the end will bring a hint in place of the rebuild.
-    FirstWithHint,
+/// How many of some rows went into new leaves.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Loaded {
+    /// Into those that a rebuild would make.
+    pub settled: usize,
+    pub loose: usize,
 }
 
 impl Tree {
@@ -35,40 +33,26 @@ impl Tree {
     pub(super) fn bulk_load(
         &mut self,
         rows: &[Row],
-        load: Load,
         records: &Records,
         store: &mut BlobStore,
-    ) -> Result<Vec<Row>> {
-        let mut left = Vec::new();
-        match load {
-            Load::Ordinary => self.load_sorted(rows, &self.clone(), &mut left, records, store)?,
-            Load::First | Load::FirstWithHint => {
-                for rows in rows.chunks(BRANCH_LEAVES * LEAF_ROWS) {
-                    self.load_in_order(rows, load, records, store)?;
-                }
-            }
+    ) -> Result<(Loaded, Vec<Row>)> {
+        let mut cells = records.by_cell(rows.iter().copied());
+        let held = |cell| records.sums().get(usize::from(cell)).map_or(0, |sum| sum.count as usize);
+        let scattered = cells.extract_if(.., |&cell, rows| 2 * rows.len() <= held(cell));
+        let scattered = Vec::from_iter(scattered.flat_map(|(_, rows)| rows));
+        let (mut groups, mut leaves) = (Groups::of_cells(cells.into_values()), Vec::new());
+        while !groups.is_empty() {
+            leaves.extend(groups.step(self, records, store)?);
         }
-        Ok(left)
-    }
-
-    /// Makes a branch of rows whose neighbours in the list are about the same things.
-    fn load_in_order(
-        &mut self,
-        rows: &[Row],
-        load: Load,
-        records: &Records,
-        store: &mut BlobStore,
-    ) -> Result<()> {
-        let run_len = if load == Load::First { CLUSTERED_ROWS } else { LEAF_ROWS };
-        let leaves_of = |rows: &[Row]| {
-            let batch = Batch::decode(rows, records);
-            let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
-            Vec::from_iter(clusters.iter().map(|cluster| batch.leaf(&self.space, cluster)))
-        };
-        let made: Vec<NewLeaf> = rows.par_chunks(run_len).flat_map_iter(leaves_of).collect();
-        let leaves = made.into_iter().map(|leaf| leaf.store(self, store));
-        let leaves = leaves.collect::<Result<Vec<_>>>()?;
-        self.add_branch(&leaves, store)
+        self.add(&leaves, store)?;
+        let mut left = Vec::new();
+        if scattered.len() >= BULK_ROWS || self.is_empty() && !scattered.is_empty() {
+            self.load_sorted(&scattered, &self.clone(), &mut left, records, store)?;
+        } else {
+            left.clone_from(&scattered);
+        }
+        let settled = rows.len() - scattered.len();
+        Ok((Loaded { settled, loose: scattered.len() - left.len() }, left))
     }
 
     /// Sorts `rows` into pieces by topic, and clusters each. Those that fit the leaves of `existing`
@@ -81,28 +65,26 @@ impl Tree {
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
-        let piece = piece_len(self.width());
-        if rows.len() > piece {
-            let parts = (3 * rows.len()).div_ceil(2 * piece).min(piece / 32);
-            let groups = divide(rows, parts, self.width(), |rows| Points::of_rows(records, rows));
-            return groups
+        if rows.len() > piece_len(self.width()) {
+            return towards_pieces(rows, records)
                 .iter()
                 .try_for_each(|rows| self.load_sorted(rows, existing, left, records, store));
         }
         let batch = Batch::decode(rows, records);
-        let clusters = batch.points.cluster(rows.len().div_ceil(LEAF_ROWS));
+        let clusters = grouping::leaf_clusters(&batch.points);
         let worthwhile = |cluster: &Vec<usize>| {
-            let leaf = batch.leaf(&self.space, cluster);
+            let leaf = batch.leaf(&self.space, cluster, true);
             existing.is_improved_by(&leaf, cluster, &batch.points).then_some(leaf)
         };
         let new_leaves: Vec<_> = clusters.par_iter().map(worthwhile).collect();
         let mut leaves = Vec::new();
         for (leaf, cluster) in new_leaves.into_iter().zip(clusters) {
             match leaf {
-                Some(leaf) => leaves.push(leaf.store(self, store)?),
+                Some(leaf) => leaves.push(leaf),
                 None => left.extend(cluster.into_iter().map(|at| rows[at])),
             }
         }
+        let leaves = self.store(leaves, store)?;
         self.add(&leaves, store)
     }
 

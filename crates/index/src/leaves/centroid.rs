@@ -9,8 +9,6 @@ use cellsync_codec::{DIMS, Metric, kmeans};
 use cellsync_kernels::signs::{self, Factors};
 use cellsync_kernels::{Isa, dense};
 
-use super::points::MOST_SQUARE;
-
 /// A group whose radius is under this share of its centroid's length is *tight*. Bytes would blur
 /// its centroid, and the query's shared table its codes, so it keeps floats and takes its own table.
 const TIGHT: f32 = 0.2;
@@ -114,31 +112,6 @@ impl Centroid {
         let step = dense::quantize(isa, &mean, origin(mean.len()), &mut bytes);
         let square = dense::dot_i8(isa, &bytes, &bytes) as f32 * step * step;
         Centroid { shape: Shape { step, square, variance, radius }, coordinates: aligned(&bytes) }
-    }
-
-    /// One that has no members yet, from another's [`Shape::step`] and coordinates, if they make sense.
-    pub fn from_coordinates(step: f32, coordinates: &[u8], width: usize) -> Option<Centroid> {
-        let shape = Shape { step, square: 0.0, variance: 0.0, radius: Shape::NO_RADIUS };
-        (step >= 0.0 && coordinates.len() == shape.bytes(width)).then_some(())?;
-        let (mut centroid, mut point) =
-            (Centroid { shape, coordinates: aligned(coordinates) }, vec![0.0; width]);
-        centroid.decode(&mut point);
-        centroid.shape.square = dense::dot(Isa::best(), &point, &point);
-        (centroid.shape.square < MOST_SQUARE).then_some(centroid)
-    }
-
-    /// The same point, as the centroid of `members` that were each given to the nearest of many.
-    pub fn for_assigned<'a>(
-        &self,
-        metric: Metric,
-        width: usize,
-        members: impl Iterator<Item = &'a [f32]> + Clone,
-    ) -> Centroid {
-        let mut point = vec![0.0; width];
-        self.decode(&mut point);
-        let variance = variance(metric, &point, members);
-        let shape = Shape { variance, radius: Shape::NO_RADIUS, ..self.shape };
-        Centroid { shape, coordinates: self.coordinates.clone() }
     }
 
     /// The coordinates of a tight group's centroid.

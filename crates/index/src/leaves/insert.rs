@@ -8,10 +8,10 @@ use rayon::prelude::*;
 
 use super::assign::Assignment;
 use super::branch::Leaf;
-use super::bulk_load::Load;
+use super::bulk_load::{BULK_ROWS, Loaded};
 use super::centroid::Encoder;
-use super::new_leaf::{Batch, parts_for};
-use super::points::piece_len;
+use super::new_leaf::{Batch, MOST_ROWS};
+use super::points::{Points, piece_len};
 use super::posting_list::{self, PostingList};
 use super::route::LeafPosition;
 use super::tree::Tree;
@@ -19,14 +19,11 @@ use crate::Result;
 use crate::blob_store::BlobStore;
 use crate::records::{Records, Row};
 
-/// The fewest rows that are tried as new leaves.
-const BULK_ROWS: usize = 4096;
-
 /// The most codes in a delta. A longer one costs more to rewrite, and a shorter one makes its base
 /// be rewritten more often.
 const DELTA_CODES: usize = 2 * LANES;
 
-/// How many leaves' new blobs are made side by side before they are stored. Bases take about 20 KB.
+/// How many leaves' new blobs are made side by side before they are stored. Bases take about 30 KB.
 const MERGED_AT_ONCE: usize = 128;
 const SPLIT_AT_ONCE: usize = 64;
 /// The fewest deltas that are worth another thread.
@@ -36,32 +33,23 @@ const THREAD_LEAVES: usize = 4;
 type Arrivals = (LeafPosition, Vec<Row>);
 
 impl Tree {
-    /// Adds live rows, and says how many went into new leaves.
+    /// Adds live rows.
     pub fn insert(
         &mut self,
         rows: &[Row],
         records: &Records,
         store: &mut BlobStore,
-    ) -> Result<usize> {
-        self.load(rows, Load::Ordinary, records, store)
-    }
-
-    /// [`Tree::insert`] for rows that are part of some `load`.
-    pub fn load(
-        &mut self,
-        rows: &[Row],
-        load: Load,
-        records: &Records,
-        store: &mut BlobStore,
-    ) -> Result<usize> {
-        let is_bulk = rows.len() >= BULK_ROWS || (self.is_empty() && !rows.is_empty());
-        let left = if is_bulk { &self.bulk_load(rows, load, records, store)? } else { rows };
-        self.insert_singly(left, records, store)?;
-        Ok(rows.len() - left.len())
+    ) -> Result<Loaded> {
+        if rows.len() < BULK_ROWS && !self.is_empty() {
+            return self.insert_singly(rows, records, store).map(|()| Loaded::default());
+        }
+        let (loaded, left) = self.bulk_load(rows, records, store)?;
+        self.insert_singly(&left, records, store)?;
+        Ok(loaded)
     }
 
     /// Adds live rows to the leaves that there are.
-    pub fn insert_singly(
+    fn insert_singly(
         &mut self,
         rows: &[Row],
         records: &Records,
@@ -94,7 +82,7 @@ impl Tree {
         let arrivals = Vec::from_iter(arrivals);
         self.merge(&arrivals, records, store)?;
         let positions = arrivals.iter().map(|&(position, _)| position);
-        let outgrown = positions.filter(|&at| parts_for(self.leaf(at).len(self.width())) > 1);
+        let outgrown = positions.filter(|&at| self.leaf(at).len(self.width()) > MOST_ROWS);
         self.split(&Vec::from_iter(outgrown), records, store)
     }
 
@@ -149,7 +137,7 @@ impl Tree {
             Encoder::new(&self.leaf(position).centroid, self.width(), self.space.metric());
         let old = old.each_ref().map(|blob| PostingList::new(blob, self.width()));
         let live = |row| records.is_live(row);
-        let points = Batch::decode(fresh, records).points;
+        let points = Points::of_rows(records, fresh);
         posting_list::write(
             self.width(),
             &old,
@@ -183,7 +171,6 @@ impl Tree {
         store: &mut BlobStore,
     ) -> Result<()> {
         let mut fresh: BTreeMap<u32, Vec<Leaf>> = BTreeMap::new();
-        let mut evicted = Vec::new();
         for some in positions.chunks(SPLIT_AT_ONCE) {
             let rows = some
                 .iter()
@@ -191,22 +178,17 @@ impl Tree {
             let rows = rows.collect::<Result<Vec<_>>>()?;
             let pieces = rows.par_iter().flat_map_iter(|(position, rows)| {
                 rows.chunks(piece_len(self.width())).map(|rows| {
-                    let (batch, old) =
-                        (Batch::decode(rows, records), &self.leaf(*position).centroid);
-                    (position.branch, batch.successors(&self.space, old, &self.branches))
+                    let are_loose = self.leaf(*position).centroid.shape.is_loose();
+                    (position.branch, Batch::decode(rows, records).leaves(&self.space, are_loose))
                 })
             });
-            for (branch, new_leaves) in pieces.collect::<Vec<_>>() {
-                for leaf in new_leaves {
-                    evicted.extend(&leaf.evicted);
-                    fresh.entry(branch).or_default().push(leaf.store(self, store)?);
-                }
+            for (branch, leaves) in pieces.collect::<Vec<_>>() {
+                fresh.entry(branch).or_default().extend(self.store(leaves, store)?);
             }
         }
         positions.chunk_by(|a, b| a.branch == b.branch).rev().try_for_each(|gone| {
             let branch = gone[0].branch;
             self.replace(branch, gone, fresh.remove(&branch).unwrap_or_default(), store)
-        })?;
-        self.insert_singly(&evicted, records, store)
+        })
     }
 }

@@ -2,22 +2,20 @@
 //!
 //! Every live row is in one leaf. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
 //! to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones out, and `rebuild`
-//! clusters it afresh, unless `memberships` say how another index did. All of it follows from the
+//! clusters it afresh. All of it follows from the
 //! records, so whatever is damaged is made again.
 
 mod assign;
 mod branch;
 mod bulk_load;
 mod centroid;
+mod grouping;
 mod insert;
-mod memberships;
-mod nearer;
 mod new_leaf;
 mod points;
 mod posting_list;
 mod purge;
 mod query;
-mod reassign;
 mod rebuild;
 mod route;
 mod strays;
@@ -25,9 +23,7 @@ mod tree;
 
 pub(crate) use self::assign::Assignment;
 pub(crate) use self::branch::{Branch, Leaf};
-pub use self::bulk_load::Load;
 pub(crate) use self::centroid::Centroid;
-pub(crate) use self::memberships::Memberships;
 pub(crate) use self::points::Points;
 pub(crate) use self::posting_list::PostingList;
 pub(crate) use self::query::{CodeTerms, LocalTable, PreparedQuery};

@@ -7,13 +7,12 @@ use cellsync_kernels::{Isa, dense, prefetch};
 use rayon::prelude::*;
 
 use super::branch::Leaf;
-use super::centroid::Centroid;
 use crate::records::{Records, Row};
 
 /// The memory that one piece of points takes.
 const PIECE_BYTES: usize = 12 << 20;
 
-/// The rounds of k-means that divide some points into leaves. A rebuild does the rest.
+/// The rounds of k-means that divide some points into leaves.
 const ROUNDS: usize = 4;
 
 /// The fewest points that are worth another thread.
@@ -23,7 +22,7 @@ pub(super) const THREAD_POINTS: usize = 64;
 const CODES_AHEAD: usize = 4;
 
 /// Only damage makes a point's squared length greater, and then sums might overflow.
-pub(super) const MOST_SQUARE: f32 = 1e36;
+const MOST_SQUARE: f32 = 1e36;
 
 /// How many points are decoded at once. It always covers an overfull leaf.
 pub(super) fn piece_len(width: usize) -> usize {
@@ -67,13 +66,9 @@ impl Points {
         width: usize,
         leaves: impl ExactSizeIterator<Item = &'a Leaf>,
     ) -> Points {
-        Points::of(width, leaves.map(|leaf| &leaf.centroid))
-    }
-
-    pub fn of<'a>(width: usize, centroids: impl ExactSizeIterator<Item = &'a Centroid>) -> Points {
-        let mut values = vec![0.0; centroids.len() * width];
-        for (point, centroid) in values.chunks_mut(width).zip(centroids) {
-            centroid.decode(point);
+        let mut values = vec![0.0; leaves.len() * width];
+        for (point, leaf) in values.chunks_mut(width).zip(leaves) {
+            leaf.centroid.decode(point);
         }
         Points { width, values }
     }
@@ -95,6 +90,14 @@ impl Points {
         let centroids = Centroids::train_for(self.width, &self.values, parts, ROUNDS, count as u64);
         cap(kmeans::members(centroids.count(), &centroids.assign(&self.values)), count, parts)
     }
+}
+
+/// Divides rows that are too many for a piece by topic. Most of the groups fit one.
+pub(super) fn towards_pieces(rows: &[Row], records: &Records) -> Vec<Vec<Row>> {
+    let width = records.anchors().space().width();
+    let piece = piece_len(width);
+    let parts = (3 * rows.len()).div_ceil(2 * piece).min(piece / 32);
+    divide(rows, parts, width, |rows| Points::of_rows(records, rows))
 }
 
 /// Divides `items` into about `parts` clusters, with only a piece of their points in memory.

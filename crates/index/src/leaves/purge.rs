@@ -32,13 +32,14 @@ impl Tree {
         self.merge(&worn, records, store)?;
         if !dwindled.is_empty() {
             self.replace(branch, &dwindled, Vec::new(), store)?;
+            unplaced.sort_unstable();
             self.insert(&unplaced, records, store)?;
         }
         Ok(())
     }
 
     /// Drops every damaged list, and adds each live row that then has no leaf. Returns how
-    /// many that was.
+    /// many of those are not in such leaves as a rebuild makes.
     pub fn fill_gaps(&mut self, records: &Records, store: &mut BlobStore) -> Result<usize> {
         let mut held = vec![false; records.end() as usize];
         for branch in 0..self.branches.len() as u32 {
@@ -52,7 +53,6 @@ impl Tree {
         self.has_gaps = false;
         let missing = (0..records.end()).filter(|&row| !held[row as usize] && records.is_live(row));
         let missing: Vec<Row> = missing.collect();
-        self.insert(&missing, records, store)?;
-        Ok(missing.len())
+        Ok(missing.len() - self.insert(&missing, records, store)?.settled)
     }
 }

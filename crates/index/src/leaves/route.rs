@@ -16,9 +16,6 @@ use super::query::{CodeTerms, LocalTable, PreparedQuery};
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 8;
 
-/// How many branches [`Router::nearest_widely`] looks through: all, up to about 2.3M rows.
-const WIDE_BRANCHES: usize = 96;
-
 /// A leaf's position, until the branches next change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LeafPosition {
@@ -151,29 +148,6 @@ impl Router {
         self.query.set(point, Metric::L2);
         self.chosen.clear();
         self.chosen.extend(0..branches.len() as u32);
-        self.nearest_in_chosen(branches, count)
-    }
-
-    /// [`Router::nearest`], but in a vast index among the nearest branches only. A rebuild routes some rows of
-    /// every leaf, and so would otherwise take time by the square of the rows.
-    pub fn nearest_widely(
-        &mut self,
-        branches: &[Arc<Branch>],
-        point: &[f32],
-        count: usize,
-    ) -> &[Probe] {
-        if branches.len() <= WIDE_BRANCHES {
-            return self.nearest(branches, point, count);
-        }
-        self.query.set(point, Metric::L2);
-        let distance = |branch: &Arc<Branch>| self.query.distance(&branch.centroid);
-        let mut distances = Vec::from_iter(branches.iter().map(distance));
-        distances.resize(branches.len().next_multiple_of(LANES), f32::INFINITY);
-        signs::smallest(Isa::best(), &distances, WIDE_BRANCHES, &mut self.chosen);
-        self.nearest_in_chosen(branches, count)
-    }
-
-    fn nearest_in_chosen(&mut self, branches: &[Arc<Branch>], count: usize) -> &[Probe] {
         let Router { query, chosen, lanes, estimates, picked, probes } = self;
         estimates.clear();
         lanes.estimate(branches, chosen, query, |_, estimator| estimator.run(estimates));

@@ -2,7 +2,7 @@
 //!
 //! A row that lay far outside its leaf's spread would widen the radius, so that few searches could
 //! rule the leaf out. Such a *stray* goes to a loose leaf instead.
-//! Those split as other leaves do, and so give the next rebuild its new topics' centroids.
+//! Those split as other leaves do, until the next rebuild.
 
 use std::collections::BTreeMap;
 
@@ -70,11 +70,8 @@ impl Tree {
         }
         let mut leaves = Vec::from_iter(self.loose_leaves());
         if leaves.is_empty() {
-            let batch = Batch::decode(rows, records);
-            let clusters = batch.clusters();
-            let leaves = clusters.iter().map(|cluster| batch.leaf(&self.space, cluster));
-            let leaves = Vec::from_iter(leaves).into_iter().map(|leaf| leaf.store(self, store));
-            let leaves = leaves.collect::<Result<Vec<_>>>()?;
+            let leaves = Batch::decode(rows, records).leaves(&self.space, true);
+            let leaves = self.store(leaves, store)?;
             return self.add_branch(&leaves, store);
         }
         for (&row, point) in rows.iter().zip(Points::of_rows(records, rows).iter()) {

@@ -20,7 +20,7 @@ const BRANCH: u8 = 33;
 pub(super) const LISTS: [u8; 2] = [32, 65];
 
 /// How many leaves a branch is made with. It is divided at three times as many.
-pub(super) const BRANCH_LEAVES: usize = 128;
+const BRANCH_LEAVES: usize = 128;
 
 /// Totals over the lists, kept so that nobody has to read them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -216,7 +216,7 @@ impl Tree {
     /// Adds leaves, whose blobs are in the blob store, in branches of their own.
     pub fn add(&mut self, leaves: &[Leaf], store: &mut BlobStore) -> Result<()> {
         self.count_in(leaves);
-        self.write_branches(into_branches(&self.space, leaves), store)
+        self.write_branches(group(&self.space, leaves, leaves.len().div_ceil(BRANCH_LEAVES)), store)
     }
 
     fn write_branches(&mut self, groups: Vec<Vec<Leaf>>, store: &mut BlobStore) -> Result<()> {
@@ -286,11 +286,6 @@ pub(super) fn attach(leaf: &mut Leaf, store: &BlobStore) {
     for (which, kind) in LISTS.into_iter().enumerate() {
         leaf.set(which, store.blob(BlobId { kind, number: leaf.number }));
     }
-}
-
-/// Sorts leaves into groups of a branch's size.
-pub(super) fn into_branches(space: &Space, leaves: &[Leaf]) -> Vec<Vec<Leaf>> {
-    group(space, leaves, leaves.len().div_ceil(BRANCH_LEAVES))
 }
 
 fn group(space: &Space, leaves: &[Leaf], parts: usize) -> Vec<Vec<Leaf>> {

@@ -17,14 +17,16 @@ mod stored;
 mod upkeep;
 pub(crate) mod word_index;
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Space};
+use cellsync_codec::{Anchors, Cell, CellSum, Key, Member, Metric, Space};
 use cellsync_host::Paging;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -251,11 +253,17 @@ impl Records {
         self.live_entries_from(from).map(|entry| (Key(entry.key), entry.row))
     }
 
-    /// Each live row, with the top half of its key and the bottom half of its digest. That tells a
-    /// record from all but a very few others, in any index. They come in about rising order.
-    pub fn fingerprints(&self) -> impl Iterator<Item = (u64, Row)> {
-        const TOP: u64 = u64::MAX << 32;
-        self.live_entries_from(Key(0)).map(|it| (it.key & TOP | it.digest & !TOP, it.row))
+    /// Sorts rising `rows` into their cells. An unreadable cell shows as 0.
+    pub fn by_cell(&self, rows: impl Iterator<Item = Row>) -> BTreeMap<Cell, Vec<Row>> {
+        let mut cells: BTreeMap<Cell, Vec<Row>> = BTreeMap::new();
+        for (stripe, rows) in &rows.chunk_by(|row| row / STRIPE_ROWS) {
+            let stripe = self.cells.of_stripe(stripe).unwrap_or_default();
+            for row in rows {
+                let cell = stripe.get((row % STRIPE_ROWS) as usize).copied().unwrap_or(0);
+                cells.entry(cell).or_default().push(row);
+            }
+        }
+        cells
     }
 
     fn live_entries_from(&self, from: Key) -> impl Iterator<Item = Entry> {

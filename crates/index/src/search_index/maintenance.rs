@@ -9,7 +9,7 @@ use crate::leaves::Rebuild;
 use crate::records::Records;
 use crate::search::Trials;
 
-/// With fewer rows, every search scans every leaf, and their arrangement doesn't matter.
+/// With fewer rows, every search scans every leaf, and it doesn't matter which rows share one.
 const SMALL_ROWS: usize = 2048;
 
 /// A rebuild starts when one row in this many has come or gone. It writes no more than the purges
@@ -58,7 +58,7 @@ impl SearchIndex {
         let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.drift.loose);
         let is_slow =
             || self.tree.loose_rows() > MOST_SCANNED.max(records.count() / SCANNED_ONE_IN);
-        records.count() >= SMALL_ROWS && (worn > records.count() || self.hides_strays || is_slow())
+        records.count() >= SMALL_ROWS && (worn > records.count() || is_slow())
     }
 }
 
@@ -152,7 +152,6 @@ impl Maintenance {
                     }
                     ControlFlow::Break(loose) => {
                         index.drift = Drift { rebuilt_at: began_at, loose };
-                        index.hides_strays = false;
                     }
                 }
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cellsync_codec::{Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Index, Load, Query, Snapshot, search};
+use cellsync_index::{Index, Query, Snapshot, search};
 use rand::RngExt;
 
 use crate::model::{DIR, rng, settle};
@@ -34,7 +34,6 @@ fn points(cell: u16, numbers: Range<usize>) -> Vec<f32> {
 fn loaded(disk: Arc<MemoryDisk>, cells: u16) -> Index {
     let mut index = Index::open(disk, DIR.as_ref(), space()).unwrap();
     let mut change = index.begin();
-    change.set_load(Load::First);
     for cell in 0..cells {
         let first_free = u32::from(cell) * CELL_ROWS as u32;
         let encoded = encode_group(change.anchors(), first_free, &[], &points(cell, 0..CELL_ROWS));

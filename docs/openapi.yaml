@@ -537,20 +537,6 @@ paths:
       responses:
         "200": {description: It holds no secret., content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Error"}
-  /v1/regions/{region}/leaves:
-    parameters: [{$ref: "#/components/parameters/region"}]
-    get:
-      summary: A hint to append to the region's bundle, which saves a device most of its seeding
-      description: |
-        The first call makes the region's search replica, which takes about a minute at 2M records. That
-        goes on if the connection is cut, so ask again. The hint also fits a bundle of a slightly different version.
-      security: [{key: [read_only]}]
-      parameters: [{$ref: "#/components/parameters/checkedEnd"}]
-      responses:
-        "200":
-          description: It is empty under 10,000 records, or if the node's cache folder has no room.
-          content: {application/octet-stream: {}}
-        default: {$ref: "#/components/responses/Error"}
   /v1/devices:
     post:
       summary: Enrols devices or replaces their tokens, all or none

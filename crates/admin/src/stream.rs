@@ -17,7 +17,7 @@ pub const LAYOUT_HEADER: &str = "cellsync-layout";
 
 /// The content type of an export.
 pub const EXPORT_TYPE: &str = "application/jsonl";
-/// The content type of a bundle, and of its hint.
+/// The content type of a bundle.
 pub const BUNDLE_TYPE: &str = "application/octet-stream";
 
 /// The length of [`stream_end`].

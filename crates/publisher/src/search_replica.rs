@@ -58,18 +58,6 @@ impl SearchReplica {
             |ready: &(u64, cellsync_index::Snapshot)| ready.0 >= version && !ready.1.is_damaged();
         self.state.lock().ready.clone().filter(usable)
     }
-
-    /// Its records once it has reached `version` and made its leaves, unless its task gives up.
-    pub async fn settled_at(&self, version: u64) -> Option<cellsync_index::Snapshot> {
-        loop {
-            let (changed, has_task) = (self.changed.notified(), self.state.lock().has_task);
-            let records = self.at(version).map(|(_, records)| records);
-            if !has_task || records.as_ref().is_some_and(cellsync_index::Snapshot::is_settled) {
-                return records;
-            }
-            changed.await;
-        }
-    }
 }
 
 impl Shared {
@@ -281,11 +269,6 @@ impl Source for Publication {
 
     async fn provenance(&self, version: u64) -> cellsync_replica::Result<Option<Provenance>> {
         self.past_of(version).await.map(Some).map_err(source_error)
-    }
-
-    /// Until a replica has a version, searches scan the store.
-    fn is_urgent(&self) -> bool {
-        true
     }
 }
 

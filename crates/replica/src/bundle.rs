@@ -1,7 +1,7 @@
 //! A region at one version in one file, to seed a tablet with no network.
 //!
-//! The file is a run of envelopes: a head, the table, the anchors, and each cell's records. A hint
-//! for the leaves may follow.
+//! The file is a run of envelopes: a head, the table, the anchors, and each cell's records. Releases up to
+//! 0.4.0 appended a hint for their leaves, which is passed over.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
 use cellsync_host::fetch;
-use cellsync_index::Snapshot;
 use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
     Proof, RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
@@ -59,17 +58,6 @@ impl<T: Serialize> Message for HeadSection<T> {
     const KIND: Kind = Kind::BundleHead;
 }
 
-/// The section that holds a hint. To 0.1.0 it is an empty list of anchors, whose last bytes it ignores.
-#[derive(Serialize, Deserialize)]
-struct HintSection<'a> {
-    anchor_count: u8,
-    hint: &'a [u8],
-}
-
-impl Message for HintSection<'_> {
-    const KIND: Kind = Kind::AnchorList;
-}
-
 /// A checked bundle, which serves as the [`Source`] of its own [`Bundle::step`]. It holds no secret.
 #[derive(Debug)]
 pub struct Bundle {
@@ -79,7 +67,6 @@ pub struct Bundle {
     anchors: Vec<Bytes>,
     /// Each cell's envelopes, with the positions of their records.
     cells: BTreeMap<Cell, Vec<(Range<u32>, Bytes)>>,
-    leaf_hint: Option<Bytes>,
 }
 
 impl Bundle {
@@ -110,13 +97,7 @@ impl Bundle {
         sections.try_flatten_stream()
     }
 
-    /// What may be appended to a bundle of the region at about this snapshot's version, to spare
-    /// its tablets the making of leaves. There is none until the snapshot's upkeep has made them.
-    pub fn hint_section(snapshot: &Snapshot) -> Option<Vec<u8>> {
-        Some(seal(&HintSection { anchor_count: 0, hint: &snapshot.leaf_hint()? }))
-    }
-
-    /// Checks a whole file, which is best mapped. A hint that is cut or damaged is left out.
+    /// Checks a whole file, which is best mapped.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
         let head = next_envelope(&mut bytes)?;
         let times = open::<HeadSection<Times>>(&head).ok().and_then(|section| section.times);
@@ -125,14 +106,11 @@ impl Bundle {
         let head: BundleHead = open(&head)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
-        let (anchors, cells, leaf_hint) = Default::default();
-        let mut bundle = Bundle { head, provenance, table, anchors, cells, leaf_hint };
+        let (anchors, cells) = Default::default();
+        let mut bundle = Bundle { head, provenance, table, anchors, cells };
         let (mut count, mut read_ahead) = (0, ReadAhead::new([bytes.clone()]));
         while !bytes.is_empty() {
             if count > 0 && count == bundle.head.manifest.count {
-                fetch(&bytes);
-                let section = open::<HintSection<'_>>(&bytes);
-                bundle.leaf_hint = section.ok().map(|section| bytes.slice_ref(section.hint));
                 break;
             }
             let envelope = next_envelope(&mut bytes)?;
@@ -230,15 +208,6 @@ impl Bundle {
 impl Source for Bundle {
     async fn read(&self, resource: &Resource, offset: u64, sink: &mut Sink<'_>) -> Result<()> {
         sink(self.answer(resource)?.get(offset as usize..).unwrap_or_default())
-    }
-
-    fn leaf_hint(&self) -> Option<Bytes> {
-        self.leaf_hint.clone()
-    }
-
-    /// No search can run until a device's seeding has ended.
-    fn is_urgent(&self) -> bool {
-        true
     }
 
     fn envelopes(&self, resource: &Resource) -> Option<Vec<Bytes>> {

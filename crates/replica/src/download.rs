@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::mem::take;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use cellsync_codec::{Key, Record};
@@ -19,9 +19,6 @@ use crate::first::{FirstDownload, FirstPart, FirstRecords};
 use crate::receipts::ReceiptPages;
 use crate::staging::Staging;
 use crate::{Error, Result, Source};
-
-/// A smaller region is searched quickly enough without its final leaves.
-const LARGE_REGION_BYTES: u64 = 128 << 20;
 
 /// One step, from [`crate::Replica::begin`] until its last part.
 #[derive(Debug)]
@@ -80,8 +77,6 @@ pub(crate) struct Batches {
     /// Those for the next part. They are kept, so that a cut doesn't have them all checked again.
     fetched: Vec<Batch>,
     envelopes: Vec<Bytes>,
-    /// While it is set, parts of upkeep follow the records. [`crate::Replica::install`] clears it.
-    awaits_leaves: Arc<AtomicBool>,
 }
 
 /// Downloaded data for one commit.
@@ -91,7 +86,6 @@ pub struct Part {
     pub(crate) staging: Staging,
     pub(crate) from: Option<u64>,
     pub(crate) content: Content,
-    pub(crate) leaf_hint: Option<Bytes>,
     pub(crate) may_use_reserve: bool,
     /// The keys whose records are of a later version than the step's.
     pub(crate) ahead: Arc<BTreeSet<Key>>,
@@ -106,14 +100,7 @@ pub(crate) enum Content {
     Nothing,
     Pack(Bytes),
     First(FirstPart),
-    /// A step of upkeep, and the flag that asks for another.
-    Upkeep(Arc<AtomicBool>),
-    Batches {
-        plan: Arc<Plan>,
-        is_first: bool,
-        batches: Vec<Batch>,
-        envelopes: Vec<Bytes>,
-    },
+    Batches { plan: Arc<Plan>, is_first: bool, batches: Vec<Batch>, envelopes: Vec<Bytes> },
 }
 
 impl Part {
@@ -130,7 +117,7 @@ impl Part {
     /// Whether installing it may take any record or capture out of the search.
     pub fn removes_records(&self) -> bool {
         let removes = match &self.content {
-            Content::Nothing | Content::Upkeep(_) => false,
+            Content::Nothing => false,
             Content::First(first) => !first.keys.is_empty(),
             Content::Pack(bytes) => open::<Pack>(bytes)
                 .is_ok_and(|pack| pack.cells.iter().any(|delta| !delta.removed.is_empty())),
@@ -143,7 +130,7 @@ impl Part {
     pub fn inserted_keys(&self, prefix: &str) -> Vec<Key> {
         let key = |record: Record<'_>| record.id.starts_with(prefix).then(|| record.key());
         match &self.content {
-            Content::Nothing | Content::Upkeep(_) => Vec::new(),
+            Content::Nothing => Vec::new(),
             Content::First(first) => {
                 let replies = first.records.iter().flat_map(|it| open::<KeyedRecords>(it));
                 replies.flat_map(|it| it.lists).flat_map(|it| it.records).filter_map(key).collect()
@@ -251,13 +238,7 @@ impl Download {
         if is_overtaken {
             self.progress = Progress::Overtaken;
         }
-        Ok(Part {
-            leaf_hint: source.leaf_hint(),
-            is_overtaken,
-            is_last,
-            receipts,
-            ..self.part(content)
-        })
+        Ok(Part { is_overtaken, is_last, receipts, ..self.part(content) })
     }
 
     fn part(&self, content: Content) -> Part {
@@ -266,7 +247,6 @@ impl Download {
             staging: self.staging.clone(),
             from: self.from,
             content,
-            leaf_hint: None,
             may_use_reserve: false,
             ahead: self.first.ahead.clone(),
             is_overtaken: false,
@@ -318,24 +298,12 @@ impl Download {
             if bytes_of(batches::count(&plan.wanted) as u64) > self.most_bytes {
                 return Err(io::Error::from(io::ErrorKind::StorageFull).into());
             }
-            // With nothing to fetch, it has been restarted while it waited, and doesn't wait twice.
-            let awaits_leaves = self.from.is_none()
-                && bytes_of(self.step.target.count) >= LARGE_REGION_BYTES
-                && batches::count(&plan.wanted) > 0
-                && !source.is_urgent();
             let (done, done_records, fetched, envelopes) = Default::default();
-            let awaits_leaves = Arc::new(awaits_leaves.into());
-            let batches = Batches { plan, done, done_records, fetched, envelopes, awaits_leaves };
+            let batches = Batches { plan, done, done_records, fetched, envelopes };
             self.progress = Progress::Planned(batches);
         }
-        let Progress::Planned(Batches {
-            plan,
-            done,
-            done_records,
-            fetched,
-            envelopes,
-            awaits_leaves,
-        }) = &mut self.progress
+        let Progress::Planned(Batches { plan, done, done_records, fetched, envelopes }) =
+            &mut self.progress
         else {
             return Err(Error::Gone);
         };
@@ -362,15 +330,12 @@ impl Download {
             self.arrived.fetch_add(batch.records as u64, Relaxed);
             fetched.push(batch);
         }
-        Ok(!awaits_leaves.load(Relaxed))
+        Ok(true)
     }
 }
 
 impl Batches {
     fn hand_out(&mut self) -> Content {
-        if self.fetched.is_empty() && self.awaits_leaves.load(Relaxed) {
-            return Content::Upkeep(self.awaits_leaves.clone());
-        }
         let (batches, envelopes) = (take(&mut self.fetched), take(&mut self.envelopes));
         let is_first = self.done == 0;
         self.done += batches.len();

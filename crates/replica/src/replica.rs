@@ -2,12 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Index, Load, OwnersRoom, Snapshot};
+use cellsync_index::{Index, OwnersRoom, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
 
@@ -234,18 +232,8 @@ impl Replica {
 
     /// Commits a part. Only the last changes the manifest.
     pub fn install(&mut self, part: Part) -> Result<()> {
-        if let Content::Upkeep(awaits_leaves) = &part.content {
-            // The leaves only make search quick, so the version doesn't wait out a failure.
-            let is_going = self.index.awaits_leaves() && self.index.maintain().is_ok();
-            awaits_leaves.store(is_going, Relaxed);
-            return Ok(());
-        }
-        let hint = part.leaf_hint.as_ref().filter(|_| part.is_last());
-        let outcome = match self.commit(&part, hint) {
-            Err(Error::Index(error)) if error.is_disk_full() && hint.is_some() => {
-                self.commit(&part, None)
-            }
-            Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part, hint),
+        let outcome = match self.commit(&part) {
+            Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part),
             outcome => outcome,
         };
         match outcome {
@@ -274,7 +262,7 @@ impl Replica {
         }
     }
 
-    fn commit(&mut self, part: &Part, hint: Option<&Bytes>) -> Result<()> {
+    fn commit(&mut self, part: &Part) -> Result<()> {
         if part.from != self.version() {
             return Err(Error::Mismatch);
         }
@@ -285,16 +273,11 @@ impl Replica {
         let epoch = if part.ahead.is_empty() { epoch } else { self.epoch_with(epoch) };
         let mut note = Note { epoch, records_version, ..self.note.clone() };
         let mut change = self.index.begin();
-        change.set_load(match (part.from, &part.leaf_hint) {
-            (Some(_), _) => Load::Ordinary,
-            (None, None) => Load::First,
-            (None, Some(_)) => Load::FirstWithHint,
-        });
         if part.may_use_reserve {
             change.allow_reserve();
         }
         match &part.content {
-            Content::Nothing | Content::Upkeep(_) | Content::First(_) => {}
+            Content::Nothing | Content::First(_) => {}
             Content::Pack(bytes) => {
                 apply::pack(&change.base(), &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
@@ -311,10 +294,6 @@ impl Replica {
             if !note.describes(change.cells(), change.anchors()) {
                 return Err(Error::Mismatch);
             }
-        }
-        if let Some(hint) = hint {
-            cellsync_host::fetch(hint);
-            change.follow_hint(hint)?;
         }
         change.commit(&note.encode())?;
         self.index.set_loading(note.manifest.is_none());
@@ -333,7 +312,6 @@ impl Replica {
             note.records_version = step.target.version;
         }
         let mut change = self.index.begin();
-        change.set_load(Load::First);
         apply::first_records(&change.base(), &mut change, first)?;
         *first.outcome.lock() = Some(change.commit(&note.encode())?);
         self.note = note;

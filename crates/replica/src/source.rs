@@ -55,19 +55,8 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// Another index's [`leaf_hint`](cellsync_index::Snapshot::leaf_hint) for the region, if it has one.
-    fn leaf_hint(&self) -> Option<Bytes> {
-        None
-    }
-
     /// The past of a version, for its bundle, if it knows that.
     async fn provenance(&self, _version: u64) -> Result<Option<Provenance>> {
         Ok(None)
-    }
-
-    /// Whether a first download from it claims its version at once. Otherwise a large one makes its
-    /// final leaves first.
-    fn is_urgent(&self) -> bool {
-        false
     }
 }

@@ -53,25 +53,7 @@ impl Client {
     }
 
     /// Writes a file that seeds a device with a region. A download that is cut goes on from there.
-    ///
-    /// It ends with a hint that saves the device most of its work, if the cloud gives one.
     pub async fn bundle(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
-        self.bundle_without_hint(region, out).await?;
-        let (path, mut hint) = (region_path(region, "/leaves"), Vec::new());
-        let fetch = async {
-            let response = self.send(Method::GET, &path, Bytes::new());
-            save(response.await?, &mut hint, &mut 0).await
-        };
-        match fetch.await {
-            Ok(()) => out.write_all(&hint)?,
-            Err(error) => {
-                tracing::warn!(%error, "the bundle has no hint, so seeding will be slower")
-            }
-        }
-        Ok(())
-    }
-
-    async fn bundle_without_hint(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
         let path = region_path(region, "/bundle");
         let mut response = self.send(Method::GET, &path, Bytes::new()).await?;
         let layout_of = |response: &Response| response.headers().get(LAYOUT_HEADER).cloned();

@@ -203,7 +203,7 @@ async fn check(response: Response) -> Result<Response> {
 
 /// Whether the answer is a download, which its caller reads as it comes.
 fn is_stream(path: &str) -> bool {
-    ["export", "bundle", "leaves"].contains(&last_segment(path)) && path.matches('/').count() == 2
+    ["export", "bundle"].contains(&last_segment(path)) && path.matches('/').count() == 2
 }
 
 fn last_segment(path: &str) -> &str {

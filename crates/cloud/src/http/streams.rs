@@ -129,21 +129,6 @@ pub(super) async fn bundle(
     Ok((described, version, send(&cloud, &headers, rest.boxed())?).into_response())
 }
 
-/// What may be appended to a bundle. It is empty if there is no hint.
-pub(super) async fn leaves(
-    State(cloud): Shared,
-    Extension(access): Extension<Access>,
-    RegionName(region): RegionName,
-    headers: HeaderMap,
-) -> Answer<Response> {
-    let empty = || ApiError::conflict("the collection has no records yet");
-    let served = existing(&cloud, access.control(), &region)?.ok_or_else(empty)?;
-    caught_up(&served, &region).await?;
-    let hint = stream::iter(served.publication.leaf_hint().await?).map(|hint| Ok(hint.into()));
-    let body = send(&cloud, &headers, hint.boxed())?;
-    Ok(([(CONTENT_TYPE, BUNDLE_TYPE)], body).into_response())
-}
-
 async fn caught_up(served: &Arc<Served>, region: &str) -> Answer<Published> {
     let (head, published) = served.catch_up().await?;
     match head.state.is_deleted() {

@@ -71,7 +71,24 @@ fn true_ids() -> Vec<String> {
 }
 
 #[test]
-fn a_first_load_is_searched_quickly_and_rightly_before_during_and_after_its_rebuild() {
+fn whole_cells_need_no_rebuild() {
+    let disk = MemoryDisk::new(1);
+    let mut index = loaded(disk.clone(), CELLS);
+    let leaves = || {
+        Vec::from_iter(
+            disk.files()
+                .into_iter()
+                .filter(|(path, _)| path.extension().is_some_and(|it| it == "leaves")),
+        )
+    };
+    let before = leaves();
+    settle(&mut index).unwrap();
+    assert!(index.snapshot().is_settled());
+    assert_eq!(leaves(), before);
+}
+
+#[test]
+fn a_first_load_is_searched_quickly_and_rightly_before_during_and_after_its_upkeep() {
     let (mut index, truth) = (loaded(MemoryDisk::new(1), CELLS), true_ids());
     let assert_quick_and_right = |snapshot: Snapshot| {
         let (ids, scanned) = ask(&snapshot);

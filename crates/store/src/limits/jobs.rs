@@ -50,8 +50,6 @@ pub struct JobLimits {
     pub scans: Semaphore,
     /// Filling a search replica.
     pub replica_fills: Semaphore,
-    /// Waiting for a search replica's leaves, and describing them.
-    pub leaf_hints: Semaphore,
 }
 
 impl Default for JobLimits {
@@ -77,7 +75,6 @@ impl Default for JobLimits {
             searches: Semaphore::new(8),
             scans: Semaphore::new(2),
             replica_fills: Semaphore::new(1),
-            leaf_hints: Semaphore::new(1),
         }
     }
 }

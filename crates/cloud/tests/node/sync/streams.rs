@@ -63,25 +63,6 @@ async fn a_bundle_resumes_in_its_own_version() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_region_has_a_hint_that_fits_its_bundle() {
-    let node = Cluster::new(Tuning::default()).start_idle().await;
-    for thousand in 0..10 {
-        let ids = Vec::from_iter((0..1000).map(|id| format!("{thousand}-{id}")));
-        node.upsert("north", &Vec::from_iter(ids.iter().map(String::as_str))).await;
-        let hint = checked(begin(&node, "leaves").await).await.unwrap();
-        assert_eq!(hint.is_empty(), thousand < 9);
-    }
-    let mut file = checked(begin(&node, "bundle").await).await.unwrap();
-    file.extend(checked(begin(&node, "leaves").await).await.unwrap());
-    let bundle = Bundle::open(file.into()).unwrap();
-    let space = bundle.collection().space().unwrap();
-    let mut replica = Replica::open(MemoryDisk::new(1), "/r".as_ref(), space).unwrap();
-    let download = replica.begin(bundle.step()).unwrap();
-    download.finish(&bundle, |part| std::future::ready(replica.install(part))).await.unwrap();
-    assert!(replica.view().snapshot.is_settled());
-}
-
-#[tokio::test(start_paused = true)]
 async fn readers_that_pause_are_few_and_keep_their_places_until_their_replies_are_dropped() {
     let (node, mut stalled) = (filled().await, Vec::new());
     for _ in 0..16 {

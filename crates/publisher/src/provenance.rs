@@ -1,17 +1,10 @@
-//! What a bundle has beside its version: that version's past, and a hint that spares its tablets the
-//! making of leaves. The hint is read off the region's [search replica](super::search_replica), so
-//! nothing is stored and no publication waits for it.
+//! What a bundle says of its version's past.
 
-use std::sync::Arc;
-
-use cellsync_replica::{Bundle, Provenance};
+use cellsync_replica::Provenance;
 use cellsync_store::Result;
 
 use super::storage::{decode, unless_damaged};
 use super::{Publication, receipts, receipts_v1};
-
-/// A tablet makes the leaves of a smaller region in about a second.
-const FEWEST_RECORDS: u64 = 10_000;
 
 impl Publication {
     /// The past of a version that can still be downloaded.
@@ -36,21 +29,5 @@ impl Publication {
             Ok(Provenance { restored_at, devices, ancestors, times: unless_damaged(times)? })
         })
         .await
-    }
-
-    /// [`Bundle::hint_section`] at the newest version, unless the region is small or the node has no
-    /// room for its replica. The first call makes that replica, which may take a minute.
-    pub async fn leaf_hint(self: &Arc<Self>) -> Result<Option<Vec<u8>>> {
-        let snapshot = self.covering(0).await?;
-        if snapshot.manifest.count < FEWEST_RECORDS {
-            return Ok(None);
-        }
-        // Replicas that were made side by side would evict each other.
-        let _turn = self.shared.context.jobs.leaf_hints.acquire().await;
-        let (replica, version) =
-            (self.search_replica(snapshot.record_bytes), snapshot.manifest.version);
-        self.advance_replica(&replica, version).await;
-        let Some(records) = replica.settled_at(version).await else { return Ok(None) };
-        Ok(self.shared.offload(move || Bundle::hint_section(&records)).await)
     }
 }

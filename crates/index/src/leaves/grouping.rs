@@ -10,7 +10,10 @@ use itertools::Itertools;
 use super::points::Points;
 
 /// How many points a part has on average.
-const PART_POINTS: usize = 192;
+const PART_POINTS: usize = 128;
+
+/// A larger part is divided again, since k-means often gives two clusters one centroid.
+const LARGE_PART_POINTS: usize = 192;
 
 /// The most points of joined parts. It leaves them room to grow before they are split.
 const JOINED_POINTS: usize = 768;
@@ -18,7 +21,7 @@ const JOINED_POINTS: usize = 768;
 /// Joining may raise the mean squared distance of a part's points from their centroid by this factor.
 const WIDENING: f32 = 1.3;
 
-/// A part with fewer points is joined however that widens it.
+/// A part with fewer points says little of its width, and is judged by that of the largest.
 const FEW_POINTS: usize = 16;
 
 struct Part {
@@ -33,7 +36,16 @@ pub(super) fn leaf_clusters(points: &Points) -> Vec<Vec<usize>> {
     if clusters.len() < 2 {
         return clusters;
     }
-    let parts = Vec::from_iter(clusters.into_iter().map(|members| Part::of(members, points)));
+    let divided = |members: Vec<usize>| {
+        if members.len() <= LARGE_PART_POINTS {
+            return vec![members];
+        }
+        let values = Vec::from_iter(members.iter().map(|&at| points.get(at))).concat();
+        let parts = Points { values, ..*points }.cluster(members.len().div_ceil(PART_POINTS));
+        parts.iter().map(|part| part.iter().map(|&at| members[at]).collect()).collect()
+    };
+    let parts = clusters.into_iter().flat_map(divided);
+    let parts = Vec::from_iter(parts.map(|members| Part::of(members, points)));
     let mut pairs = Vec::from_iter((0..parts.len()).array_combinations());
     pairs.sort_by_cached_key(|&[a, b]| distance(&parts[a].mean, &parts[b].mean).to_bits());
     // Each part's leaf, named by one of its parts.
@@ -72,8 +84,11 @@ fn may_join(parts: &[&Part]) -> bool {
             *sum += share * (value - first);
         }
     }
-    let mut judged = parts.iter().filter(|part| part.members.len() >= FEW_POINTS);
-    judged.all(|part| part.variance + distance(&part.mean, &mean) <= WIDENING * part.variance)
+    let largest = parts.iter().max_by_key(|part| part.members.len()).expect("there are two");
+    parts.iter().all(|part| {
+        let own = if part.members.len() < FEW_POINTS { largest.variance } else { part.variance };
+        part.variance + distance(&part.mean, &mean) <= WIDENING * own
+    })
 }
 
 fn distance(a: &[f32], b: &[f32]) -> f32 {

@@ -147,3 +147,21 @@ pub(super) fn write<'a>(
     }
     blob
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_format_9_reads_without_its_block_centroids_and_spare_copies() {
+        let size = block_bytes(64);
+        for (rows, kept, unread) in [(1, 1, 0), (32, 7, 0), (33, 33, 1), (257, 200, 2)] {
+            let blocks = |count: usize| vec![2; count.div_ceil(LANES) * size];
+            let mut blob = [vec![1; unread * (size + 4 * LANES)], blocks(rows as usize)].concat();
+            blob.extend((0..rows).chain([kept]).flat_map(u32::to_le_bytes));
+            let list = PostingList::new(&blob, 64);
+            assert_eq!(list.blocks, blocks(kept as usize));
+            assert!(list.members().eq(0..kept));
+        }
+    }
+}

@@ -38,6 +38,7 @@ impl Tree {
     ) -> Result<(Loaded, Vec<Row>)> {
         let mut cells = records.by_cell(rows.iter().copied());
         let held = |cell| records.sums().get(usize::from(cell)).map_or(0, |sum| sum.count as usize);
+        // Rows that are under half of their cell would make wider leaves than it has.
         let scattered = cells.extract_if(.., |&cell, rows| 2 * rows.len() <= held(cell));
         let scattered = Vec::from_iter(scattered.flat_map(|(_, rows)| rows));
         let (mut groups, mut leaves) = (Groups::of_cells(cells.into_values()), Vec::new());

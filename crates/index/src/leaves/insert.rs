@@ -61,8 +61,7 @@ impl Tree {
         Ok(())
     }
 
-    /// Adds each of `rows` to its leaf, or else to a loose leaf. Leaves that
-    /// they outgrow are made anew.
+    /// Adds each of `rows` to its leaf, or else to a loose leaf. Leaves that they outgrow are made anew.
     pub fn insert_at(
         &mut self,
         rows: &[Row],

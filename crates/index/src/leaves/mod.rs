@@ -1,9 +1,9 @@
-//! An inverted file (IVF) of one-bit codes: small *leaves* of rows around local centroids.
+//! An inverted file (IVF) of one-bit codes: *leaves* of rows around local centroids.
 //!
-//! Every live row is in one leaf. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and `bulk_load` add rows
-//! to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones out, and `rebuild`
-//! clusters it afresh. All of it follows from the
-//! records, so whatever is damaged is made again.
+//! Every live row is in one leaf. Leaves hang from *branches*, which make up the [`Tree`]. `insert` and
+//! `bulk_load` add rows to it, `strays` keeps apart those that fit no leaf, `purge` takes the dead ones
+//! out, and `rebuild` clusters it afresh. All of it follows from the records, so whatever is damaged is
+//! made again.
 
 mod assign;
 mod branch;

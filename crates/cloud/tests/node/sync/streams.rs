@@ -4,8 +4,6 @@ use axum::body::Body;
 use axum::http::Response;
 use cellsync_cloud::Tuning;
 use cellsync_cloud::api::{CHECKED_END_HEADER, STREAM_END_BYTES, VERSION_HEADER, stream_end};
-use cellsync_host::MemoryDisk;
-use cellsync_replica::{Bundle, Replica};
 use futures::StreamExt;
 use tower::ServiceExt;
 

@@ -1,63 +1,17 @@
 //! What one query makes of a branch's planes: how well a row of each leaf must line up with it to be a hit.
 
-use std::sync::Arc;
+use cellsync_kernels::{prefetch, prefetch_start};
 
-use cellsync_codec::Metric;
-use cellsync_kernels::planes::Query;
-use cellsync_kernels::{Isa, dense, prefetch};
-
-use super::rerank::WIDEST_MARGIN;
 use super::scope::Scope;
 use super::unscanned::Portion;
 use crate::leaves::{CodeTerms, Leaf, LeafPosition};
-use crate::planes::{Change, Cover, Planes};
+use crate::planes::{Centred, Change, Cover, Planes};
 
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 4;
 
-/// The standard error of a cosine that is estimated from all the signs, times the root of the width: `sqrt(π/2 - 1)`.
-const COSINE_ERROR: f32 = 0.756;
-
 /// Five standard errors of a product with a vector that was rounded to bytes, as a share of its length.
 const MOST_ROUNDING: f32 = 0.05;
-
-/// The query, less some of a centre. See [`crate::planes`].
-pub(super) struct Centred<'a> {
-    pub centre: &'a Arc<[f32]>,
-    pub prepared: Query,
-    pub pull: f32,
-    /// One over its length.
-    reciprocal: f32,
-}
-
-impl<'a> Centred<'a> {
-    pub fn new(scope: &Scope<'_>, centre: &'a Arc<[f32]>) -> Centred<'a> {
-        let (isa, point) = (Isa::best(), scope.query.point());
-        let pull = match scope.query.metric() {
-            // A group knows only its least lift, which says nothing if it is turned round.
-            Metric::Dot => Some(dense::dot(isa, point, centre) / dense::dot(isa, centre, centre))
-                .filter(|pull| pull.is_finite())
-                .map_or(0.0, |pull| pull.max(0.0)),
-            _ => 1.0,
-        };
-        let point = Vec::from_iter(point.iter().zip(centre.iter()).map(|(q, m)| q - pull * m));
-        let mut prepared = Query::default();
-        prepared.fill(isa, &point);
-        let reciprocal = dense::dot(isa, &point, &point).sqrt().recip();
-        Centred { centre, prepared, pull, reciprocal }
-    }
-
-    /// The least cosine with it that a hit has, given [`Reach::least_distance_and_slack`] and a group's bounds.
-    #[inline(always)]
-    pub fn least_cosine(
-        &self,
-        [distance, slack]: [f32; 2],
-        [lift, reciprocal]: [f32; 2],
-        limit: f32,
-    ) -> f32 {
-        (distance + self.pull * lift - limit) * reciprocal * self.reciprocal - slack
-    }
-}
 
 /// A leaf of the planes, as one query sees it.
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +59,8 @@ pub(super) struct Planed<'a> {
     pub reaches: Vec<Reach>,
     /// One for each line.
     pub is_tested: Vec<bool>,
+    /// The distances and positions of the leaves that the planes answer for, nearest first.
+    pub distances: Vec<(f32, u32)>,
 }
 
 impl<'a> Planed<'a> {
@@ -118,9 +74,11 @@ impl<'a> Planed<'a> {
     ) -> Planed<'a> {
         let (planes, leaves) = (&*cover.planes, &scope.part.branches[branch as usize].leaves);
         let mut reaches = vec![Reach::NONE; planes.leaves.len()];
-        let error = WIDEST_MARGIN * COSINE_ERROR / (scope.query.width() as f32).sqrt();
+        prefetch(&planes.leaves);
         let most_rounding = query.prepared.most_rounding();
         for ((leaf, Leaf { centroid, .. }), place) in (0..).zip(leaves).zip(cover.places(leaves)) {
+            let farther = leaves.get(leaf as usize + 2 * CENTROIDS_AHEAD);
+            farther.inspect(|&farther| prefetch_start(std::slice::from_ref(farther)));
             let later = leaves.get(leaf as usize + CENTROIDS_AHEAD);
             later.inspect(|later| prefetch(&later.centroid.coordinates));
             let position = LeafPosition { branch, leaf };
@@ -138,20 +96,27 @@ impl<'a> Planed<'a> {
                 continue;
             }
             lacking.extend((change == Change::Delta).then_some(Portion::delta(position)));
-            // The error of a lift adds to that of the test, which is at least that of all the signs.
-            let unknown = query.pull * planed.unknown * query.reciprocal;
             reaches[at] = Reach {
                 distance,
-                rounding: scope.query.likely_rounding(shape),
-                bound: scope.query.least_distance(shape, distance, planed.radius),
-                slack: error * ((1.0 + unknown * unknown).sqrt() - 1.0),
+                rounding: scope.query.likely_rounding(shape, planed.length),
+                bound: scope.query.least_distance_in_ball(
+                    shape,
+                    planed.length,
+                    distance,
+                    planed.radius,
+                ),
+                slack: query.slack(planed),
                 terms,
                 leaf,
             };
         }
         scope.count_measured(leaves.len());
         let is_tested = vec![false; planes.groups.len()];
-        Planed { planes, branch, query: number, reaches, is_tested }
+        let answered = (0..).zip(&reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
+        let mut distances = Vec::with_capacity(reaches.len());
+        distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
+        distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        Planed { planes, branch, query: number, reaches, is_tested, distances }
     }
 
     /// Whether a leaf may have a hit that is yet to be tested.

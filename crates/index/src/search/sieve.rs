@@ -7,12 +7,14 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
+use itertools::Itertools;
 
-use super::reach::{Centred, Planed};
+use super::reach::Planed;
 use super::scope::Scope;
 use super::sift::Sifting;
 use super::unscanned::Portion;
 use super::workers::Workers;
+use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
 /// limit. The last round takes all the rest in the order of memory.
@@ -24,11 +26,6 @@ const CHEAP_BYTES: f32 = 4e6;
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
 /// Fewer are read by row, which is sure to be in memory.
 const UNTESTABLE_ONE_IN: usize = 16;
-
-/// Before a round that would cost this share of a block scan, a *scouting* round looks for far better
-/// hits, as if no group needed less than this cosine. It vouches for nothing.
-const SCOUTING_SHARE: f32 = 0.35;
-const SCOUTING_COSINE: f32 = 0.45;
 
 /// A round's work is foreseen from about this many leaves.
 const SAMPLED_LEAVES: usize = 128;
@@ -55,11 +52,10 @@ pub(super) struct Sieve<'a> {
     /// The query, for each centre.
     pub queries: Vec<Centred<'a>>,
     pub branches: Vec<Planed<'a>>,
-    /// The distances and positions of the nearest leaves, nearest first.
-    nearest: Vec<(f32, u32, u32)>,
-    /// How many rounds there have been, not counting a scouting one.
+    /// The nearest leaves, nearest first.
+    nearest: Vec<LeafAt>,
+    /// How many rounds there have been.
     rounds: usize,
-    has_scouted: bool,
     /// About how many leaves it has taken.
     pub leaves: usize,
 }
@@ -82,7 +78,7 @@ impl<'a> Sieve<'a> {
             let centre = &cover.planes.centre;
             let known = queries.iter().position(|query| Arc::ptr_eq(query.centre, centre));
             let query = known.unwrap_or_else(|| {
-                queries.push(Centred::new(scope, centre));
+                queries.push(Centred::new(scope.query, centre));
                 queries.len() - 1
             });
             jobs.push((at, cover, query));
@@ -104,17 +100,14 @@ impl<'a> Sieve<'a> {
     }
 
     fn find_nearest(&mut self) {
-        self.nearest.reserve(self.leaf_count());
-        for (branch, planed) in (0..).zip(&self.branches) {
-            let leaves = (0..).zip(&planed.reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
-            self.nearest.extend(leaves.map(|(leaf, reach)| (reach.distance, branch, leaf)));
-        }
-        let most = NEAREST_LEAVES[NEAREST_LEAVES.len() - 1];
-        if self.nearest.len() > most {
-            self.nearest.select_nth_unstable_by(most, |a, b| a.0.total_cmp(&b.0));
-            self.nearest.truncate(most);
-        }
-        self.nearest.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let each = self.branches.iter().enumerate().map(|(branch, planed)| {
+            planed
+                .distances
+                .iter()
+                .map(move |&(distance, leaf)| (distance, (branch, leaf as usize)))
+        });
+        let nearest = each.kmerge_by(|a, b| a.0 < b.0).map(|(_, leaf)| leaf);
+        self.nearest = nearest.take(NEAREST_LEAVES[NEAREST_LEAVES.len() - 1]).collect();
     }
 
     pub fn is_done(&self) -> bool {
@@ -135,15 +128,8 @@ impl<'a> Sieve<'a> {
     pub fn plan(&mut self, scope: &Scope<'_>, limit: f32) -> Plan {
         let is_last = self.rounds == NEAREST_LEAVES.len();
         let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
-        let (table, cost) = self.choose_table(scope, &sample, limit);
-        let mut sifting = Sifting { table, limit, least_cosine: 0.0 };
-        let whole = self.lines_of(&sample, |_| block_scan_lines(scope));
-        let is_worth_scouting = cost > SCOUTING_SHARE * whole && 64.0 * cost > CHEAP_BYTES;
-        if is_last && is_worth_scouting && !replace(&mut self.has_scouted, true) {
-            sifting.table = Table::of(scope.query.width(), Risk::at_most(1.0));
-            sifting.least_cosine = SCOUTING_COSINE;
-            return Plan { lines: self.lines_left(limit), sifting, untestable: Vec::new() };
-        }
+        let table = self.choose_table(scope, &sample, limit);
+        let sifting = Sifting { table, limit };
         self.rounds += 1;
         self.leaves += sample.leaves.len() * sample.stride;
         if is_last {
@@ -156,8 +142,8 @@ impl<'a> Sieve<'a> {
     fn next_nearest(&self, limit: f32) -> Sample {
         let taken = self.rounds.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
         let next = self.nearest.iter().take(NEAREST_LEAVES[self.rounds]).skip(taken);
-        let next = next.map(|&(_, branch, leaf)| (branch as usize, leaf as usize));
-        let leaves = next.filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
+        let leaves =
+            next.copied().filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
         Sample { leaves: leaves.collect(), stride: 1 }
     }
 
@@ -179,34 +165,22 @@ impl<'a> Sieve<'a> {
         self.branches.iter().map(|planed| planed.reaches.len()).sum()
     }
 
-    /// The table of the least risk that is cheap for some leaves, and the cache lines that it will read.
-    fn choose_table(
-        &self,
-        scope: &Scope<'_>,
-        sample: &Sample,
-        limit: f32,
-    ) -> (&'static Table, f32) {
-        let mut chosen = None;
-        for risk in Risk::ALL.into_iter().filter(|it| it.chance() <= scope.part.rule.plane_risk()) {
-            let table = Table::of(scope.query.width(), risk);
-            let (_, lines) = *chosen.insert((table, self.foresee(scope, sample, table, limit)));
-            if 64.0 * lines <= CHEAP_BYTES {
-                break;
-            }
-        }
-        chosen.expect("a rule with planes allows the least risk")
+    /// The table of the least risk that is cheap for some leaves, or else of the most that is allowed.
+    fn choose_table(&self, scope: &Scope<'_>, sample: &Sample, limit: f32) -> &'static Table {
+        let (width, most) = (scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
+        let is_cheap =
+            |table: &&Table| 64.0 * self.foresee(scope, sample, table, limit) <= CHEAP_BYTES;
+        let lower = Risk::ALL.into_iter().filter(|&risk| risk < most);
+        lower.map(|risk| Table::of(width, risk)).find(is_cheap).unwrap_or(Table::of(width, most))
     }
 
     /// About how many cache lines some leaves will cost.
     fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
         let most = most_lines(scope);
-        self.lines_of(sample, |leaf| self.lines_per_line(leaf, table, limit).min(most))
-    }
-
-    /// The total `cost` of the leaves that a `sample` stands for, given each one's for 512 rows.
-    fn lines_of(&self, sample: &Sample, cost: impl Fn(LeafAt) -> f32) -> f32 {
-        let groups = |(branch, leaf): LeafAt| self.branches[branch].planes.leaves[leaf].groups;
-        let costs = sample.leaves.iter().map(|&leaf| groups(leaf) as f32 * cost(leaf));
+        let costs = sample.leaves.iter().map(|&(branch, leaf)| {
+            let groups = self.branches[branch].planes.leaves[leaf].groups;
+            groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
+        });
         costs.sum::<f32>() * sample.stride as f32 / GROUPS as f32
     }
 

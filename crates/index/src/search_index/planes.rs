@@ -16,7 +16,8 @@ const LEAST_ROWS: usize = 20_000;
 /// About how many rows get their planes in one step.
 const STEP_ROWS: usize = 250_000;
 
-/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else.
+/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else,
+/// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
 
 impl SearchIndex {
@@ -33,11 +34,13 @@ impl SearchIndex {
             rows += self.rows_of(&self.tree.branches[at]);
             has_room
         });
-        let centres = self.centres();
+        let centres = self.centres(records);
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
-        let derived: Vec<_> =
-            due.par_iter().map(|&at| Planes::derive(&branches[at], &centres, records)).collect();
+        let derived: Vec<_> = due
+            .par_iter()
+            .map(|&at| Planes::derive(&branches[at].leaves, centres.of(&branches[at]), records))
+            .collect();
         for (at, planes) in due.into_iter().zip(derived) {
             let is_intact = planes.is_some();
             self.tree.cover(at, planes.map(Cover::new));
@@ -58,7 +61,8 @@ impl SearchIndex {
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
         let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
         let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
-        if bytes > 0 && disk.cache_bytes() < bytes + SPARED_BYTES {
+        let spared = || SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
+        if bytes > 0 && disk.cache_bytes() < bytes + spared() {
             due.retain(|&at| branches[at].cover.is_some());
         }
         due
@@ -69,11 +73,11 @@ impl SearchIndex {
     }
 
     /// Those of the planes that there are, unless the index has doubled since they were chosen.
-    fn centres(&mut self) -> Arc<Centres> {
+    fn centres(&mut self, records: &Records) -> Arc<Centres> {
         let (tree, rows) = (&self.tree, self.tree.totals.rows);
         let has_planes = tree.branches.iter().any(|branch| branch.cover.is_some());
         self.centres.take_if(|centres| !has_planes || rows > 2 * centres.rows);
-        let choose = || Arc::new(Centres::choose(tree.width(), &tree.branches, rows));
+        let choose = || Arc::new(Centres::choose(&tree.branches, records, rows));
         self.centres.get_or_insert_with(choose).clone()
     }
 }

@@ -24,7 +24,7 @@ use super::points::Points;
 use super::posting_list::{Blocks, PostingList};
 use crate::blob_store::{Blob, Check, Trust};
 use crate::planes::Cover;
-use crate::records::Records;
+use crate::records::{Records, Row};
 
 /// Some records around one centroid.
 #[derive(Clone, Debug)]
@@ -109,6 +109,11 @@ impl Leaf {
     #[inline]
     pub fn lists(&self, width: usize) -> [PostingList<'_>; 2] {
         self.blobs.each_ref().map(|blob| PostingList::new(blob, width))
+    }
+
+    /// Its rows, live or dead.
+    pub fn members(&self, width: usize) -> impl Iterator<Item = Row> {
+        self.lists(width).into_iter().flat_map(PostingList::members)
     }
 
     /// How many rows it has, live or dead.

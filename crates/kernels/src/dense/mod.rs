@@ -2,7 +2,6 @@
 //!
 //! Every function panics unless its points have one width, which is a multiple of 64.
 
-mod least;
 mod panel;
 mod rotation;
 
@@ -11,7 +10,6 @@ use bytemuck::{Zeroable, cast};
 use crate::Isa;
 use crate::simd::{LANES, ROUNDER, Simd, blocks, blocks_mut, dispatch};
 
-pub use least::Least;
 pub(crate) use panel::append_at_most;
 pub use panel::{Panel, Rounded, positions_at_most, smallest_bound};
 pub use rotation::Rotation;

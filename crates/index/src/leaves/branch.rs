@@ -11,7 +11,6 @@
 //! | 20 each | the [`Head`] of its own centroid, then of each leaf's |
 //! | 4 | how many leaves it has |
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -27,7 +26,7 @@ use crate::blob_store::{Blob, Check, Trust};
 use crate::planes::Cover;
 use crate::records::{Records, Row};
 
-/// The records that are nearest to one centroid.
+/// Some records around one centroid.
 #[derive(Clone, Debug)]
 #[repr(C, align(64))]
 pub(crate) struct Leaf {
@@ -211,12 +210,6 @@ impl Branch {
             leaves,
             cover,
         })
-    }
-
-    /// A branch for routing to `leaves`, which is kept in memory alone.
-    pub fn in_memory(space: &Space, leaves: &[Leaf]) -> Arc<Branch> {
-        let blob = aligned(&Branch::write(space, 0, leaves));
-        Arc::new(Branch::read(space, &blob).expect("the blob was made just now"))
     }
 
     /// [`Branch::read`] of a blob that was written for `leaves`, with their blobs attached.

@@ -25,7 +25,6 @@ mod writer;
 pub use blob_store::ReserveHandle;
 pub use error::{Error, Result};
 pub use filter::*;
-pub use leaves::Load;
 pub use originals::Original;
 pub use query::*;
 pub use raw_json::RawJson;

@@ -177,11 +177,6 @@ impl Index {
         self.spare_bytes() > self.store.leaf_bytes().max(self.too_few_for_rebuild) / 4 * 5
     }
 
-    /// Whether searches are slow for want of upkeep that the disk has room for, and memory to do quickly.
-    pub fn awaits_leaves(&self) -> bool {
-        !self.last.is_settled() && !self.store.is_starved() && self.is_busy()
-    }
-
     /// Whether [`Index::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
         self.due_tasks().next().is_some()

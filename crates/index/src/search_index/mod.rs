@@ -1,7 +1,6 @@
 //! What makes search quick, all of which can be made again from the records: the leaves, their
 //! planes, and the stop rule that calibration chose for them.
 
-mod hint;
 mod magnitudes;
 mod maintenance;
 mod planes;
@@ -16,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore};
-use crate::leaves::{Assignment, Load, Totals, Tree};
+use crate::leaves::{Assignment, Totals, Tree};
 use crate::planes::Centres;
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
@@ -29,7 +28,7 @@ struct Saved {
     oldest_format: u32,
 }
 
-/// The tree's totals, its [`Drift`], and whether it hides strays, which older releases leave out.
+/// The tree's totals and its [`Drift`].
 /// Its version is also that of the tree's own blobs. Version 10 has shorter posting lists.
 const LEAVES: Saved = Saved { id: BlobId { kind: 64, number: 0 }, format: 10, oldest_format: 8 };
 /// The trials of version 5 searched without planes.
@@ -47,7 +46,7 @@ const UNMEASURED_ONE_IN: usize = 32;
 /// What has happened to the leaves since they were last rebuilt.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Drift {
-    /// The [`churn`] at that time.
+    /// The [`churn`] at that time, plus the rows that have got such leaves as a rebuild makes.
     rebuilt_at: u64,
     /// Rows added in bulk. A nearer leaf may exist.
     loose: usize,
@@ -71,9 +70,6 @@ pub(crate) struct SearchIndex {
     calibration: Option<Calibration>,
     /// Counts the changes that leave a job of [`Maintenance`] out of date.
     generation: u64,
-    /// Whether an older release has added rows since the last rebuild. It left strays in the
-    /// ordinary leaves, so no stop rule holds until the next.
-    hides_strays: bool,
     /// What the last planes were centred on.
     centres: Option<Arc<Centres>>,
 }
@@ -88,17 +84,16 @@ impl SearchIndex {
     pub fn load(space: &Space, records: &Records, store: &mut BlobStore) -> Result<SearchIndex> {
         let saved = LEAVES.read::<(Totals, Drift)>(store);
         let (tree, drift, calibration) = match saved {
-            Some((totals, drift)) => {
+            Some((totals, mut drift)) => {
+                // Leaves of an earlier format are smaller, so they serve only until a rebuild.
+                if (Saved { oldest_format: LEAVES.format, ..LEAVES }).read::<()>(store).is_none() {
+                    drift.rebuilt_at = 0;
+                }
                 (Tree::read(space, totals, store), drift, CALIBRATION.read(store))
             }
             None => (Tree::clear(space, store), Drift::default(), None),
         };
-        let hides_strays = match LEAVES.read::<(Totals, Drift, bool)>(store) {
-            Some((.., hides_strays)) => hides_strays,
-            None => !tree.branches.is_empty() && churn(records) > drift.rebuilt_at,
-        };
-        let mut index =
-            SearchIndex { tree, drift, calibration, generation: 0, hides_strays, centres: None };
+        let mut index = SearchIndex { tree, drift, calibration, generation: 0, centres: None };
         index.tree.has_gaps |= index.tree.totals.rows < records.count();
         if index.tree.has_gaps || saved.is_some_and(|(totals, _)| totals != index.tree.totals) {
             index.finish(records, store)?;
@@ -110,7 +105,6 @@ impl SearchIndex {
     pub fn insert(
         &mut self,
         rows: Range<Row>,
-        load: Load,
         records: &Records,
         store: &mut BlobStore,
     ) -> Result<()> {
@@ -118,7 +112,9 @@ impl SearchIndex {
         if rows.is_empty() && !self.tree.has_gaps {
             return Ok(());
         }
-        self.drift.loose += self.tree.load(&rows, load, records, store)?;
+        let loaded = self.tree.insert(&rows, records, store)?;
+        self.drift.loose += loaded.loose;
+        self.drift.rebuilt_at += loaded.settled as u64;
         self.note_added(rows.len(), records);
         self.finish(records, store)
     }
@@ -158,7 +154,7 @@ impl SearchIndex {
     }
 
     fn save_totals(&self, store: &mut BlobStore) -> Result<()> {
-        LEAVES.write(&(self.tree.totals, self.drift, self.hides_strays), store)
+        LEAVES.write(&(self.tree.totals, self.drift), store)
     }
 
     /// Frees the leaves of a rebuild that won't be finished.
@@ -191,8 +187,7 @@ impl SearchIndex {
 
     /// The last calibration, unless the index has outgrown it.
     fn calibrated(&self, records: &Records) -> Option<Calibrated> {
-        let Calibration { result, end, loose, .. } =
-            self.calibration.filter(|_| !self.hides_strays)?;
+        let Calibration { result, end, loose, .. } = self.calibration?;
         let added = records.end().saturating_sub(end) as usize;
         let loosened = self.drift.loose.saturating_sub(loose);
         ((ADDED_ONE_IN * added).max(LOOSE_ONE_IN * loosened) <= records.count()).then_some(result)
@@ -249,7 +244,7 @@ mod tests {
     use cellsync_host::MemoryDisk;
 
     use super::*;
-    use crate::{Index, Original};
+    use crate::Index;
 
     #[test]
     fn leaves_of_format_8_are_read_and_todays_are_unknown_to_release_0_4_0() {
@@ -261,43 +256,5 @@ mod tests {
         assert_eq!(LEAVES.read(change.store), Some(()));
         LEAVES.write(&(), change.store).unwrap();
         assert_eq!(Saved { format: 9, ..LEAVES }.read::<()>(change.store), None);
-    }
-
-    #[test]
-    fn rows_that_an_older_release_added_call_for_a_rebuild() {
-        let (disk, space) = (MemoryDisk::new(1), Space::new(64, Metric::L2, 1).unwrap());
-        let open = || Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
-        let original = |number: u32| Original {
-            id: number.to_string(),
-            payload: String::new(),
-            point: (1..=64).map(|at| ((number * at) as f32).sin()).collect(),
-            terms: Default::default(),
-        };
-        let add_as_an_older_release = |mut index: Index, numbers: Range<u32>| {
-            let mut change = index.begin();
-            change.upsert_originals(&Vec::from_iter(numbers.map(original)), &|_| None).unwrap();
-            change.commit(&[]).unwrap();
-            let change = index.begin();
-            let SearchIndex { tree, drift, .. } = &change.search_index;
-            LEAVES.write(&(tree.totals, drift), change.store).unwrap();
-            change.commit(&[]).unwrap();
-        };
-        let needs_rebuild = |index: &Index| {
-            let snapshot = index.snapshot();
-            snapshot.search_index.needs_rebuild(&snapshot.records)
-        };
-        let settled = || {
-            let mut index = open();
-            while index.is_busy() {
-                index.maintain().unwrap();
-            }
-            index
-        };
-        add_as_an_older_release(open(), 0..3000);
-        add_as_an_older_release(settled(), 0..0);
-        assert!(!needs_rebuild(&open()));
-        add_as_an_older_release(open(), 3000..3010);
-        assert!(needs_rebuild(&open()));
-        assert!(!needs_rebuild(&settled()) && !needs_rebuild(&open()));
     }
 }

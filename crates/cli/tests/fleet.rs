@@ -68,6 +68,20 @@ fn light_clients_lose_nothing_and_saved_results_can_be_joined() {
 }
 
 #[test]
+fn a_load_in_several_processes_finds_its_captures_in_a_store_that_drops_them() {
+    let flags = "fleet load --bucket --processes 2 --clients 40 --dim 128 --kbps 1000 --nodes 3 --regions 4 \
+        --vectors 1000 --changes 100 --delay-ms 10 --cut-every-s 4 --cut-for-s 0.3 --memory-mb 0 \
+        --burst-bytes 1400 --lose-node-at-s 1";
+    let all_arrived = "All of a client's captures have arrived by the end";
+    for (ending, is_whole) in [("--captures 400", true), ("--captures 5000 --stop-at-s 4", false)] {
+        let stdout = succeed(&format!("{flags} {ending}"), &tempfile::tempdir().unwrap());
+        assert!(stdout.contains("Clients 40, regions 4,"), "{stdout}");
+        assert!(stdout.contains("passed, on every log and 4 of 4 feeds"), "{stdout}");
+        assert_eq!(stdout.contains(all_arrived), is_whole, "{stdout}");
+    }
+}
+
+#[test]
 fn a_run_whose_results_could_not_be_saved_never_starts() {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("file"), "").unwrap();

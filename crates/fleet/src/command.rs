@@ -67,6 +67,7 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
         Some(Other::Faults(plan)) => {
             publish(&plan.deployment.json, &None, || faults::run(plan).map(Outcome::Faults))
         }
+        Some(Other::Load(plan)) if plan.assignment.is_some() => load::run_assignment(plan),
         Some(Other::Load(plan)) => {
             publish(&plan.shift.deployment.json, &None, || load::run(plan).map(Outcome::Load))
         }

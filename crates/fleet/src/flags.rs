@@ -37,6 +37,12 @@ pub struct Deployment {
     /// Give them a stand-in for S3 in memory, where a read takes 20 ms and a write 40 ms
     #[arg(long, conflicts_with_all = ["cloud", "store"])]
     pub bucket: bool,
+    /// Hold the nodes that it starts to this many cores in all, and keep the rest of the run off them
+    #[arg(long, value_name = "N", conflicts_with = "cloud", value_parser = count())]
+    pub node_cores: Option<usize>,
+    /// Give each of them this argument too, as in --node-arg=--cache-mb=64
+    #[arg(long, value_name = "ARG", conflicts_with = "cloud")]
+    pub node_arg: Vec<String>,
     /// Run this build of cellsync as the nodes and tablets, to compare versions [default: this one]
     #[arg(long, value_name = "FILE")]
     pub binary: Option<PathBuf>,
@@ -49,6 +55,9 @@ pub struct Deployment {
     /// Also write the results to this file
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    /// The folder of the part that started this one.
+    #[arg(skip)]
+    pub meeting: Option<PathBuf>,
 }
 
 /// Where a run's vectors come from.
@@ -98,6 +107,10 @@ pub struct Part {
 }
 
 impl Part {
+    pub fn new(number: u64, total: u64) -> Part {
+        Part { place: Some((number, total)) }
+    }
+
     /// It counts from 1.
     pub fn number(self) -> u64 {
         self.place.map_or(1, |place| place.0)

@@ -13,8 +13,12 @@ use cellsync_host::Host;
 use cellsync_server::{Key, Vector};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::confinement::set_cores_aside;
 use super::endpoint::{agent, trusting, urls};
-use super::{Client, Confinement, Endpoint, Harness, Metrics, Recorder, Server, for_each};
+use super::stand_in::BUCKET;
+use super::{
+    Client, Confinement, Endpoint, Harness, Meeting, Metrics, Recorder, Server, StandIn, for_each,
+};
 use crate::data::Vectors;
 use crate::flags::Part;
 use crate::history::{Imported, Party};
@@ -33,6 +37,7 @@ pub struct Cloud<'a> {
     harness: &'a Harness,
     /// The nodes that the run started, if any.
     pub nodes: Vec<Node>,
+    pub stand_in: Option<StandIn>,
     /// Every node, as the nodes name each other.
     pub endpoints: Vec<Endpoint>,
     /// What tablets are given: the same, or a balancer in front of them.
@@ -40,7 +45,7 @@ pub struct Cloud<'a> {
     pub ca_file: Option<PathBuf>,
     pub ca_pem: Option<Vec<u8>>,
     pub admin: cellsync_cloud::Client,
-    key: Key,
+    pub key: Key,
     dim: usize,
 }
 
@@ -56,11 +61,15 @@ impl<'a> Cloud<'a> {
         let resolve = |urls: &[String]| {
             urls.iter().map(|url| Endpoint::resolve(url)).collect::<Result<Vec<_>>>()
         };
+        let mut stand_in = None;
         let (key, nodes, endpoints, ca_file) = if deployment.cloud.is_empty() {
             let key = Key::generate(&Host::real());
-            let bucket = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
-            let start = |index, (): &()| Node::start(harness, index, &key, bucket.as_ref());
-            let nodes = for_each(&vec![(); nodes], nodes, start)?;
+            let cores = deployment.node_cores.map(|count| set_cores_aside(count, nodes));
+            let cores = cores.transpose()?.unwrap_or(vec![Vec::new(); nodes]);
+            stand_in = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
+            let bucket = stand_in.as_ref().map(|it| &it.server.endpoint);
+            let start = |index, cores: &Vec<_>| Node::start(harness, index, &key, bucket, cores);
+            let nodes = for_each(&cores, nodes, start)?;
             let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();
             // A copy, as a fault test empties the nodes' caches.
             let ca_file = deployment.tls.then(|| harness.folder().join("ca.pem"));
@@ -89,7 +98,18 @@ impl<'a> Cloud<'a> {
             .runtime
             .block_on(admin.put_collection(&collection))
             .context("can't set the collection")?;
-        Ok(Cloud { harness, nodes, endpoints, for_tablets, ca_file, ca_pem, admin, key, dim })
+        Ok(Cloud {
+            harness,
+            nodes,
+            stand_in,
+            endpoints,
+            for_tablets,
+            ca_file,
+            ca_pem,
+            admin,
+            key,
+            dim,
+        })
     }
 
     /// Makes a region of the `imported` records, and gives the client of its back office.
@@ -175,11 +195,20 @@ impl<'a> Cloud<'a> {
             .try_fold(Metrics::default(), |sum, node| Ok(sum.plus(self.metrics_of(node)?)))
     }
 
-    /// Waits until every part has called this for `stage`. Each leaves a record in one
+    /// Where the parts meet, if one of them has started the nodes and the other parts.
+    pub fn meeting(&self) -> Option<Meeting<'_>> {
+        let own = (!self.nodes.is_empty()).then(|| self.harness.folder());
+        own.or(self.harness.deployment.meeting.as_deref()).map(Meeting)
+    }
+
+    /// Waits until every part has called this for `stage`. Across machines, each leaves a record in one
     /// small region, so they need no other way to reach each other.
     pub fn barrier(&self, stage: &str, part: Part) -> Result<()> {
         if part.total() == 1 {
             return Ok(());
+        }
+        if let Some(meeting) = self.meeting() {
+            return meeting.wait_for_all(stage, part);
         }
         let region = format!("{}meeting", self.harness.deployment.prefix);
         let mark = |run| format!("{stage}-{run}");
@@ -235,13 +264,16 @@ impl Node {
         index: usize,
         key: &Key,
         bucket: Option<&Endpoint>,
+        cores: &[usize],
     ) -> Result<Node> {
         let name = format!("node-{index}");
         let cache = harness.folder().join(&name);
-        let store = bucket.map(|_| "s3://fleet").or(harness.deployment.store.as_deref());
+        let store = bucket.map(|_| format!("s3://{BUCKET}")).or(harness.deployment.store.clone());
         let store = store.map_or(harness.folder().join("store"), PathBuf::from);
-        let server = harness.server(&name, "cloud", Confinement::default(), |command| {
+        let confinement = Confinement { cores: cores.into(), memory: None };
+        let server = harness.server(&name, "cloud", confinement, |command| {
             command.arg("--store").arg(store).arg("--cache").arg(&cache);
+            command.args(&harness.deployment.node_arg);
             command.env("CELLSYNC_ADMIN_KEY", key.expose());
             if let Some(bucket) = bucket {
                 use_stand_in(command, bucket);

@@ -4,8 +4,9 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 /// What a process is held to.
@@ -30,6 +31,18 @@ impl Confinement {
         }
         Ok(child)
     }
+}
+
+/// Takes the first `count` cores from this thread, and from all that it starts later. Each of the
+/// `nodes` gets its own share of them, or else one that it shares.
+pub fn set_cores_aside(count: usize, nodes: usize) -> Result<Vec<Vec<usize>>> {
+    let allowed = allowed_cores()?;
+    ensure!(count < allowed.len(), "--node-cores must leave some of the {} cores", allowed.len());
+    let (theirs, ours) = allowed.split_at(count);
+    pin_thread(ours)?;
+    Ok((0..nodes)
+        .map(|node| theirs[node % count..].iter().step_by(nodes).copied().collect())
+        .collect())
 }
 
 /// The cores that this process may use.
@@ -102,6 +115,15 @@ pub struct Footprint {
     /// What the page cache couldn't give it.
     pub read_bytes: u64,
     pub written_bytes: u64,
+}
+
+/// The processor time that a process has used.
+pub fn cpu_time_of(pid: u32) -> Option<Duration> {
+    /// Linux counts in these, whatever its own timer does.
+    const TICK: Duration = Duration::from_millis(10);
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+    user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
 }
 
 impl Footprint {

@@ -4,11 +4,14 @@ use serde::{Deserialize, Serialize};
 
 /// A node's counters since it started, or how much they grew in some time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Metrics {
     /// Calls of the object store that S3 bills as a GET.
     pub gets: u64,
     /// Those that it bills as a PUT, which a listing is.
     pub puts: u64,
+    /// The listings among those.
+    pub lists: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
     /// It is 0 if the node doesn't say.
@@ -28,6 +31,7 @@ impl Metrics {
         Metrics {
             gets: calls("get"),
             puts: calls("put") + calls("create") + calls("list"),
+            lists: calls("list"),
             read_bytes: value("store_read_bytes_total") as u64,
             written_bytes: value("store_written_bytes_total") as u64,
             cpu_ms: (1000.0 * value("cpu_seconds_total")) as u64,
@@ -48,6 +52,7 @@ impl Metrics {
         Metrics {
             gets: counters(self.gets, other.gets),
             puts: counters(self.puts, other.puts),
+            lists: counters(self.lists, other.lists),
             read_bytes: counters(self.read_bytes, other.read_bytes),
             written_bytes: counters(self.written_bytes, other.written_bytes),
             cpu_ms: counters(self.cpu_ms, other.cpu_ms),

@@ -4,9 +4,11 @@ mod client;
 mod cloud;
 mod confinement;
 mod endpoint;
+mod meeting;
 mod metrics;
 mod recorder;
 mod server;
+mod stand_in;
 mod tablet;
 
 use std::fs;
@@ -29,9 +31,11 @@ pub use client::{Client, Cursor};
 pub use cloud::{Cloud, Node, in_order_for};
 pub use confinement::{Confinement, Footprint, MemoryCap, allowed_cores, disk_bytes};
 pub use endpoint::Endpoint;
+pub use meeting::Meeting;
 pub use metrics::Metrics;
 pub use recorder::Recorder;
 use server::Server;
+pub use stand_in::StandIn;
 pub use tablet::{Tablet, TabletProcess};
 
 /// Tells the time since a run began.
@@ -148,11 +152,11 @@ impl Harness {
     }
 
     /// Starts the [stand-in for S3](crate::bucket). It is always this build's.
-    fn start_bucket(&self) -> Result<Endpoint> {
+    fn start_bucket(&self) -> Result<StandIn> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["fleet", "bucket"]);
         let server = self.adopt("bucket", command, Confinement::default(), false)?;
-        server.start().map(|()| server.endpoint.clone())
+        server.start().map(|()| StandIn { server })
     }
 
     /// Makes `command` one of the run's servers.

@@ -1,213 +1,134 @@
 //! The light clients' captures. Each follows from its client's number and its place in that client's
-//! stream, so whoever reads a feed can check it without having seen it sent.
+//! stream, so whoever reads a feed or a log can check it without having seen it sent.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::ops::Range;
 
-use anyhow::{Context, Result};
+use cellsync_protocol::v2::{Frame, Scope, TIME_UNITS_PER_MS, Write, WriteId};
+use cellsync_protocol::{Dtype, PackedVectors, StreamId};
+use cellsync_sync::FRAME_WRITES;
+use rand::distr::{Alphanumeric, SampleString};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Layout;
-use crate::check::{Promise, Verdicts};
 use crate::data::Vectors;
-use crate::harness::{Client, Cloud, for_each, in_order_for};
-use crate::history::{Call, Party, Record, Stored, fingerprint};
-use crate::traffic::capture;
+use crate::history::Record;
+use crate::traffic::random;
 
-/// The vectors that all the captures are made from.
-const POOL_ROWS: u64 = 4096;
 /// The low bits of a capture's row are its place in the stream, and the others its client.
 pub const PLACE_BITS: u32 = 24;
-/// A feed gets a reader for each so many captures, up to a most.
-const CAPTURES_PER_READER: usize = 400_000;
-const MOST_READERS: usize = 16;
-/// The captures that each of several readers takes at a time.
-const STRETCH: usize = 50_000;
-const PAGE_TIMEOUT: Duration = Duration::from_secs(300);
+/// The time between two captures, in a shift of eight hours with 15,000.
+pub const CAPTURE_INTERVAL: u64 = 1920 * TIME_UNITS_PER_MS;
+/// A *block* is the captures of one full frame.
+const BLOCK: u64 = FRAME_WRITES as u64;
+const POOL_BLOCKS: u64 = 1024;
+/// With this, a capture's id and payload have about 100 bytes.
+const NOTE_BYTES: usize = 50;
+const NOTES: usize = 1 << 16;
 
-/// Vectors that are all different, and a hundred times cheaper to make than generated ones: each is
-/// one of a pool, moved towards another.
+/// Each block takes its vectors from a pool that is already packed, since making and packing them
+/// would cost a client as much as sending them.
 pub struct Captures {
-    pool: Vec<Vec<f32>>,
+    dim: usize,
+    pool: Vec<f32>,
+    packed: Vec<PackedVectors>,
+    /// Random text, of which each payload has a stretch.
+    notes: String,
+}
+
+/// All that it takes to make one frame of a client's backlog again.
+pub struct Recipe {
+    client: u32,
+    stream: StreamId,
+    seqs: Range<u32>,
+    first_time: u64,
+}
+
+impl Recipe {
+    /// The one that would give `frame`, if any does.
+    pub fn of(Frame { first, writes, .. }: &Frame) -> Option<Recipe> {
+        let row: u64 = writes.first()?.key.strip_prefix('c')?.parse().ok()?;
+        let seq = u32::try_from(first.seq).ok().filter(|seq| (1..1 << PLACE_BITS).contains(seq))?;
+        Some(Recipe {
+            client: (row >> PLACE_BITS).try_into().ok()?,
+            stream: first.stream,
+            seqs: seq..seq + writes.len() as u32,
+            first_time: writes[0].time,
+        })
+    }
 }
 
 impl Captures {
+    /// Each vector of the pool lies between two of the `source`, so that none is a region's record.
     pub fn new(source: &dyn Vectors) -> Captures {
-        Captures { pool: (0..POOL_ROWS).map(|row| source.row(row)).collect() }
+        let (dim, rows) = (source.dim(), source.rows(0..POOL_BLOCKS * BLOCK));
+        let others = rows.iter().cycle().skip(rows.len() / 2);
+        Captures::of_pool(dim, rows.iter().zip(others).map(|(a, b)| a + 0.7 * b).collect())
+    }
+
+    /// The same as the one whose [`Captures::pool`] this is. It must have whole blocks.
+    pub fn of_pool(dim: usize, pool: Vec<f32>) -> Captures {
+        let pack = |block| PackedVectors::pack_tightly(block, Dtype::F32);
+        let packed = pool.chunks(dim * FRAME_WRITES).map(pack).collect();
+        let notes = Alphanumeric.sample_string(&mut random(0, 0), NOTES + NOTE_BYTES);
+        Captures { dim, pool, packed, notes }
+    }
+
+    pub fn pool(&self) -> (usize, &[f32]) {
+        (self.dim, &self.pool)
     }
 
     /// A client's capture, whose `place` counts from 0.
-    pub fn record(name: &str, client: usize, place: u64) -> Record {
-        capture(name, (client as u64) << PLACE_BITS | place)
-    }
-}
-
-impl Vectors for Captures {
-    fn dim(&self) -> usize {
-        self.pool[0].len()
+    pub fn record(&self, name: &str, client: usize, place: u64) -> Record {
+        let row = row(client, place);
+        Record { id: format!("{name}/c{row}"), row, payload: self.payload(row) }
     }
 
-    fn fill(&self, row: u64, out: &mut [f32]) {
-        let hash = xxh3_64(&row.to_le_bytes());
-        let [main, other] = [hash, hash >> 16].map(|bits| &self.pool[(bits % POOL_ROWS) as usize]);
-        let weight = 0.5 + 0.4 * (hash >> 32) as f32 / u32::MAX as f32;
-        for ((value, main), other) in out.iter_mut().zip(main).zip(other) {
-            *value = main + weight * other;
-        }
-    }
-}
-
-/// Checks that a region's feed has every capture of its light clients once, and bit for bit.
-pub struct FeedCheck<'a> {
-    layout: &'a Layout,
-    captures: &'a Captures,
-    /// By name, each client's number and whether each of its captures has been read.
-    clients: BTreeMap<String, (usize, Vec<bool>)>,
-    /// Captures that come before their client's previous one. That breaks no promise, since an
-    /// upload may overtake another.
-    pub ahead_of_their_turn: u64,
-    pub verdicts: Verdicts,
-}
-
-impl<'a> FeedCheck<'a> {
-    pub fn new(layout: &'a Layout, captures: &'a Captures, region: &str) -> FeedCheck<'a> {
-        let index = layout.regions.iter().position(|name| name == region);
-        let clients = (0..layout.clients).filter(|&client| Some(layout.region_of(client)) == index);
-        let unread = |client| (client, vec![false; layout.captures_of(client) as usize]);
-        let clients = clients.map(|client| (layout.client_name(client), unread(client))).collect();
-        FeedCheck {
-            layout,
-            captures,
-            clients,
-            ahead_of_their_turn: 0,
-            verdicts: Verdicts::default(),
-        }
+    pub fn vector(&self, row: u64) -> &[f32] {
+        self.vectors(row, 1)
     }
 
-    /// Reads the whole feed, a long one from several nodes at once. The real tablets' captures go
-    /// into the region's history.
-    pub fn read(
-        &mut self,
-        cloud: &Cloud,
-        office: &Client,
-        confirmed: &BTreeMap<String, u64>,
-    ) -> Result<()> {
-        let (recorder, mut others) = (&office.recorder, Vec::new());
-        let began = recorder.clock.now();
-        let expected = self.clients.len() * self.layout.backlog as usize;
-        let reader = |n| {
-            let nodes = in_order_for(&format!("{}/{n}", recorder.region), &cloud.endpoints);
-            cloud.client(recorder, &nodes, PAGE_TIMEOUT)
+    /// A client's frame that starts with the first of `seqs`, and goes at most to the end of its block.
+    pub fn frame(
+        &self,
+        client: usize,
+        stream: StreamId,
+        seqs: Range<u64>,
+        time: impl Fn(u64) -> u64,
+    ) -> Frame {
+        let seqs = seqs.start..seqs.end.min(seqs.start.next_multiple_of(BLOCK) + 1);
+        let write = |seq| {
+            let row = row(client, seq - 1);
+            Write { key: format!("c{row}"), time: time(seq), payload: Some(self.payload(row)) }
         };
-        let readers = Vec::from_iter(
-            (0..(expected / CAPTURES_PER_READER).clamp(1, MOST_READERS)).map(reader),
-        );
-        let (mut after, mut is_over) = (None, false);
-        // The stretches all lie among the captures that must be there. One cursor reads the rest.
-        let stretches = if readers.len() > 1 { expected / STRETCH } else { 0 };
-        for round in Vec::from_iter(0..stretches).chunks(readers.len()) {
-            let read = |at: usize, stretch: &usize| read_stretch(&readers[at], stretch * STRETCH);
-            for stretch in for_each(round, readers.len(), read)? {
-                others.extend(stretch.into_iter().filter(|stored| !self.take(stored)));
-            }
-        }
-        while !is_over {
-            let page = next_page(&readers[0], stretches * STRETCH, &mut after)?;
-            is_over = page.is_empty();
-            others.extend(page.into_iter().filter(|stored| !self.take(stored)));
-        }
-        let (ended, length) = (recorder.clock.now(), others.len());
-        for (skipped, page) in [(0, others), (length, Vec::new())] {
-            recorder.record(Party::Cloud, began, ended, Call::Feed { skipped, answer: Ok(page) });
-        }
-        self.finish(confirmed);
-        Ok(())
-    }
-
-    /// Checks the feed's next capture if it is a light client's, and says whether it was.
-    fn take(&mut self, stored: &Stored) -> bool {
-        let (name, row) = stored.id.split_once("/c").unwrap_or_default();
-        let Some((client, is_read)) = self.clients.get_mut(name) else { return false };
-        let place = row.parse().unwrap_or(0) % (1 << PLACE_BITS);
-        let expected = Captures::record(name, *client, place as u64);
-        let is_first_copy = is_read.get_mut(place).is_some_and(|it| !std::mem::replace(it, true));
-        self.ahead_of_their_turn += u64::from(is_first_copy && place > 0 && !is_read[place - 1]);
-        let is_right = is_first_copy
-            && stored.id == expected.id
-            && stored.payload == expected.payload
-            && stored.vector == fingerprint(&self.captures.row(expected.row));
-        self.verdicts.expect(Promise::ExactlyOnce, is_right, || {
-            format!("the feed has {stored:?}, and should have one {expected:?}")
-        });
-        true
-    }
-
-    /// A short feed fails either way. `confirmed` tells a loss from a client that never finished.
-    fn finish(&mut self, confirmed: &BTreeMap<String, u64>) {
-        for (name, (_, is_read)) in &self.clients {
-            let (read, made) =
-                (is_read.iter().filter(|&&it| it).count() as u64, is_read.len() as u64);
-            self.verdicts.expect(Promise::Drained, read == made, || {
-                format!("the feed has {read} captures of {name}, not {made}")
-            });
-            let confirmed = confirmed.get(name).copied().unwrap_or(0);
-            self.verdicts.expect(Promise::DurableWrites, read >= confirmed, || {
-                format!("the feed has {read} captures of {name}, though {confirmed} were confirmed")
-            });
-        }
-    }
-}
-
-/// The [`STRETCH`] captures after `skip` others, or as many as there are.
-fn read_stretch(reader: &Client, skip: usize) -> Result<Vec<Stored>> {
-    let (mut stretch, mut after) = (Vec::new(), None);
-    while stretch.len() < STRETCH {
-        let page = next_page(reader, skip, &mut after)?;
-        if page.is_empty() {
-            break;
-        }
-        stretch.extend(page.into_iter().take(STRETCH - stretch.len()));
-    }
-    Ok(stretch)
-}
-
-fn next_page(reader: &Client, skip: usize, after: &mut Option<String>) -> Result<Vec<Stored>> {
-    let page = reader.with_retries(|| reader.feed_page_from(skip, after));
-    page.with_context(|| format!("can't read the feed of {}", reader.recorder.region))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::data::{Clusters, Shape};
-
-    #[test]
-    fn a_lost_doubled_stray_or_changed_capture_breaks_a_promise_and_an_early_one_is_counted() {
-        let captures = Captures::new(&Clusters::new(Shape::blobs(8, 4, 1.0), 1));
-        let regions = vec!["north".to_owned()];
-        let layout = Layout { regions, clients: 1, backlog: 3, ..Layout::default() };
-        let stored = |place| {
-            let Record { id, row, payload } = Captures::record(&layout.client_name(0), 0, place);
-            Stored { id, vector: fingerprint(&captures.row(row)), payload }
+        let first_row = row(client, seqs.start - 1);
+        let vectors = match seqs.end - seqs.start {
+            BLOCK => self.packed[self.block_of(first_row)].clone(),
+            count => PackedVectors::pack_tightly(self.vectors(first_row, count), Dtype::F32),
         };
-        let broken = |feed: &[Stored], confirmed| {
-            let mut check = FeedCheck::new(&layout, &captures, "north");
-            assert!(feed.iter().all(|stored| check.take(stored)));
-            check.finish(&BTreeMap::from([(layout.client_name(0), confirmed)]));
-            (check.verdicts.broken(), check.ahead_of_their_turn)
-        };
-        let (short, doubled) = ([0, 1].map(stored), [0, 1, 1, 2].map(stored));
-        assert_eq!(broken(&short, 2).0, [Promise::Drained]);
-        assert_eq!(broken(&short, 3).0, [Promise::DurableWrites, Promise::Drained]);
-        assert_eq!(broken(&doubled, 3).0, [Promise::ExactlyOnce]);
-        let is_whole = |feed: &[Stored]| broken(feed, 0).0.is_empty();
-        assert!(is_whole(&[0, 1, 2].map(stored)));
-        assert!(!is_whole(&[0, 1].map(stored)));
-        assert!(!is_whole(&[0, 1, 1, 2].map(stored)));
-        assert!(!is_whole(&[0, 1, 1].map(stored)));
-        assert!(!is_whole(&[0, 1, 2, 3].map(stored)));
-        assert_eq!(broken(&[0, 2, 1].map(stored), 0), (vec![], 1));
-        assert!(!is_whole(&[stored(0), stored(1), Stored { vector: 1, ..stored(2) }]));
-        assert!(!is_whole(&[stored(0), stored(1), Stored { payload: "1".into(), ..stored(2) }]));
+        let first = WriteId { stream, seq: seqs.start };
+        Frame { first, scope: Scope::Home, writes: seqs.map(write).collect(), vectors }
     }
+
+    pub fn remake(&self, Recipe { client, stream, seqs, first_time }: &Recipe) -> Frame {
+        let (start, end) = (seqs.start.into(), seqs.end.into());
+        let time = |seq: u64| first_time.wrapping_add((seq - start) * CAPTURE_INTERVAL);
+        self.frame(*client as usize, *stream, start..end, time)
+    }
+
+    fn block_of(&self, row: u64) -> usize {
+        xxh3_64(&(row / BLOCK).to_le_bytes()) as usize % self.packed.len()
+    }
+
+    fn vectors(&self, first_row: u64, count: u64) -> &[f32] {
+        let start = self.block_of(first_row) * FRAME_WRITES + (first_row % BLOCK) as usize;
+        &self.pool[start * self.dim..][..count as usize * self.dim]
+    }
+
+    fn payload(&self, row: u64) -> String {
+        let note = &self.notes[xxh3_64(&row.to_le_bytes()) as usize % NOTES..][..NOTE_BYTES];
+        [r#"{"note":""#, note, r#"","revision":0}"#].concat()
+    }
+}
+
+fn row(client: usize, place: u64) -> u64 {
+    (client as u64) << PLACE_BITS | place
 }

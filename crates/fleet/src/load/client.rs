@@ -8,32 +8,26 @@ use std::sync::Arc;
 
 use cellsync_host::Host;
 use cellsync_protocol::v2::{
-    Frame, Health, Receipt, ReceiptPage, Refusal, Scope, SeqSet, Standing, TIME_UNITS_PER_MS,
-    Timestamp, Witness, Write, WriteId, open, seal,
+    Frame, Health, Receipt, ReceiptPage, Refusal, SeqSet, Standing, TIME_UNITS_PER_MS, Timestamp,
+    Witness, open, seal,
 };
-use cellsync_protocol::{
-    Digest, Dtype, Manifest, PackedVectors, Resource, Route, Step, StreamId, Token, WireError,
-};
+use cellsync_protocol::{Digest, Manifest, Resource, Route, Step, StreamId, Token, WireError};
 use cellsync_replica::Source;
 use cellsync_sync::{
-    Cursor, FRAME_WRITES, Findings, LocalError, Region, Regions, Settings, Statuses, Stream,
-    Syncer, Tablet,
+    Cursor, Findings, LocalError, Region, Regions, Settings, Statuses, Stream, Syncer, Tablet,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
-use super::captures::Captures;
+use super::captures::CAPTURE_INTERVAL;
 use super::meter::Meter;
 use super::transport::RadioTransport;
 use crate::check::Promise;
-use crate::data::Vectors;
 
 /// What a tablet's disk might have free, for the polls to report.
 const FREE_BYTES: u64 = 20 << 30;
-/// The time between two captures, in a shift of eight hours with 15,000.
-const CAPTURE_INTERVAL: u64 = 1920 * TIME_UNITS_PER_MS;
 /// Frames are much alike, so the meter learns the length of only one for each so many captures.
 const WEIGH_EVERY: u64 = 128;
 
@@ -148,9 +142,9 @@ impl LightClient {
 }
 
 impl LightRegion {
-    /// How many of its captures the cloud has confirmed.
-    pub fn confirmed(&self) -> u64 {
-        self.state.lock().confirmed
+    /// Its number, and the captures that the cloud has confirmed.
+    pub fn confirmed(&self) -> (usize, SeqSet) {
+        (self.client, self.state.lock().logged.clone())
     }
 
     pub fn pending(&self) -> u64 {
@@ -196,10 +190,8 @@ impl Tablet for LightClient {
         seqs: Range<u64>,
         _: usize,
     ) -> Result<Option<Frame>, LocalError> {
-        let seqs = seqs.start..seqs.end.min(seqs.start + FRAME_WRITES as u64);
-        let is_weighed = seqs.clone().any(|seq| seq % WEIGH_EVERY == 1);
         let frame = self.region().frame(seqs);
-        if is_weighed {
+        if frame.first.seq % WEIGH_EVERY == 1 {
             self.region().meter.made(frame.writes.len() as u64, seal(&frame).len());
         }
         Ok(Some(frame))
@@ -266,20 +258,8 @@ impl LightRegion {
     }
 
     fn frame(&self, seqs: Range<u64>) -> Frame {
-        let vectors = &self.shared.captures;
-        let mut values = vec![0.0; (seqs.end - seqs.start) as usize * vectors.dim()];
-        let writes = seqs.clone().zip(values.chunks_mut(vectors.dim())).map(|(seq, vector)| {
-            let record = Captures::record(&self.device, self.client, seq - 1);
-            vectors.fill(record.row, vector);
-            let key = record.id[self.device.len() + 1..].to_owned();
-            Write { key, time: self.state.lock().time(seq), payload: Some(record.payload) }
-        });
-        Frame {
-            first: WriteId { stream: self.stream, seq: seqs.start },
-            scope: Scope::Home,
-            writes: writes.collect(),
-            vectors: PackedVectors::pack_tightly(&values, Dtype::F32),
-        }
+        let state = self.state.lock();
+        self.shared.captures.frame(self.client, self.stream, seqs, |seq| state.time(seq))
     }
 
     fn confirm(&self, logged: &SeqSet) {

@@ -13,12 +13,14 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
 
 use super::client::LightClient;
+use super::logs::Confirmed;
 use super::meter::Meter;
-use super::radio::Radio;
+use super::radio::{Radio, open_sockets};
+use super::results::Tally;
 use super::shards::Shards;
 use super::{Plan, Shared};
 use crate::check::Promise;
-use crate::harness::{Harness, for_each};
+use crate::harness::for_each;
 use crate::history::RegionState;
 use crate::link::Quality;
 use crate::shift::Shift;
@@ -92,6 +94,8 @@ pub struct Clients {
     pub shared: Arc<Shared>,
     all: Vec<Running>,
     shards: Shards,
+    /// The process's heap before they were made.
+    heap_before: u64,
 }
 
 struct Running {
@@ -108,6 +112,7 @@ impl Clients {
         offline: Vec<Offline>,
         heads: &[RegionState],
     ) -> Result<Clients> {
+        let heap_before = heap_bytes();
         let (mut all, shards, now) =
             (Vec::new(), Shards::for_clients(offline.len())?, Instant::now());
         for (place, Offline { number, token, manifest }) in offline.into_iter().enumerate() {
@@ -128,7 +133,12 @@ impl Clients {
             shards.of(place).spawn(sync);
         }
         shards.all().for_each(|shard| drop(shard.spawn(time_the_timers(shared.clone()))));
-        Ok(Clients { shared: shared.clone(), all, shards })
+        Ok(Clients { shared: shared.clone(), all, shards, heap_before })
+    }
+
+    /// Takes them all offline for good.
+    pub fn stop(&mut self) {
+        self.shards = Shards::default();
     }
 
     pub fn meters(&self) -> impl Iterator<Item = &Meter> {
@@ -147,38 +157,66 @@ impl Clients {
         self.all.iter().all(|running| running.client.region().pending() == 0)
     }
 
-    /// By name, how many captures each has had confirmed.
-    pub fn confirmed(&self) -> BTreeMap<String, u64> {
-        self.all
-            .iter()
-            .map(|Running { name, client, .. }| (name.clone(), client.region().confirmed()))
-            .collect()
+    pub fn confirmed(&self) -> Confirmed {
+        self.all.iter().map(|running| running.client.region().confirmed()).collect()
     }
 
     /// Waits until every client has caught up and drained, or the time is up, and notes how each did.
-    pub fn finish_shift_change(&self, plan: &Plan, harness: &Harness) {
-        let shared = &self.shared;
+    pub fn finish_shift_change(&self, plan: &Plan, shift: &Shift) {
+        let (shared, harness) = (&self.shared, shift.harness);
         let total = shared.layout.backlog * self.all.len() as u64;
         let bar = harness.begin(format_args!("{} light clients reconnect", self.all.len()), total);
-        let (cpu_before, limit) = (cpu_time(), Duration::from_secs(plan.limit_s.into()));
+        let limit = Duration::from_secs(plan.stop_at_s.unwrap_or(plan.limit_s).into());
+        let (cpu_before, mut last) = (cpu_time(), (0, self.sample(shift)));
         let is_done = |meter: &Meter| meter.milestones().iter().all(Option::is_some);
         while shared.elapsed() < limit && !self.meters().all(is_done) {
             std::thread::sleep(LOOK_EVERY);
             bar.set_position(shared.confirmed.load(Relaxed));
+            let second = shared.elapsed().as_secs();
+            if second > last.0 {
+                let (since, before) = std::mem::replace(&mut last, (second, self.sample(shift)));
+                let (now, seconds) = (last.1, (second - since) as u32);
+                let driver_cpu = (now.driver_cpu - before.driver_cpu) / seconds;
+                let stand_in_cpu = now.stand_in_cpu.saturating_sub(before.stand_in_cpu) / seconds;
+                let tally = Tally { driver_cpu, stand_in_cpu, ..now };
+                (since..second).for_each(|second| shared.results.lock().count(second, &tally));
+            }
         }
         for Running { name, syncer, meter, .. } in &self.all {
             let (is_done, usage) = (is_done(meter), meter.radio.usage());
             // One that was given up on counts with the time that it has had.
             let [caught_up, drained] = meter.milestones().map(|then| then.unwrap_or(usage));
+            let longest_wait = meter.longest_wait();
             let mut results = shared.results.lock();
-            results.finish_client(caught_up, drained, usage);
-            results.verdicts.expect(Promise::Convergence, is_done, || {
-                format!("{name} was given up on; its last error: {:?}", syncer.last_error())
-            });
+            results.finish_client(caught_up, drained, usage, longest_wait);
+            if shared.layout.runs_to_the_end {
+                results.verdicts.expect(Promise::Convergence, is_done, || {
+                    format!("{name} was given up on; its last error: {:?}", syncer.last_error())
+                });
+            }
         }
         shared.results.lock().driver_cores =
             (cpu_time() - cpu_before).div_duration_f64(shared.elapsed());
     }
+
+    /// What the driver and its stand-in for S3 hold now, and the processor time that they have used.
+    fn sample(&self, shift: &Shift) -> Tally {
+        let stand_in = shift.cloud.stand_in.as_ref().map(|it| &it.server);
+        Tally {
+            driver_cpu: cpu_time(),
+            stand_in_cpu: stand_in.and_then(|it| it.cpu_time()).unwrap_or_default(),
+            sockets: open_sockets(),
+            driver_heap_bytes: heap_bytes().saturating_sub(self.heap_before),
+            stand_in_heap_bytes: stand_in
+                .and_then(|it| it.footprint())
+                .map_or(0, |it| it.heap_bytes),
+            ..Tally::default()
+        }
+    }
+}
+
+fn heap_bytes() -> u64 {
+    cellsync_host::heap_bytes().unwrap_or(0)
 }
 
 /// Notes how late the runtime's timers fire. If they are late, the driver limits the load.

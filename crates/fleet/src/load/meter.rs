@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Shared;
 use super::radio::Radio;
-use super::results::Confirmation;
+use super::results::{Confirmation, Tally};
 use super::transport::Observer;
 use crate::history::{RegionState, Time};
 use crate::link::Usage;
@@ -34,6 +34,8 @@ struct State {
     upload_left: Option<Instant>,
     /// Its link at the last confirmation.
     at_confirmation: Usage,
+    /// The longest link-up time that it has had to wait for one.
+    longest_wait: Duration,
     caught_up: Option<Usage>,
     drained: Option<Usage>,
     /// Each version that it took, and when.
@@ -62,6 +64,7 @@ impl Meter {
             return;
         }
         let before = std::mem::replace(&mut state.at_confirmation, usage);
+        state.longest_wait = state.longest_wait.max(usage.up_time.saturating_sub(before.up_time));
         let bytes = captures * state.made.1 / state.made.0;
         let sending = self.shared.link.time_for(bytes);
         state.drained = is_drained.then_some(usage);
@@ -89,8 +92,12 @@ impl Meter {
     pub fn installed(&self, manifest: &Manifest) {
         let mut state = self.state.lock();
         state.installs.push((manifest.version, self.shared.clock.now()));
-        if manifest.version >= self.head.version && u64::from(manifest.epoch) >= self.head.epoch {
-            state.caught_up.get_or_insert_with(|| self.radio.usage());
+        if manifest.version >= self.head.version
+            && u64::from(manifest.epoch) >= self.head.epoch
+            && state.caught_up.is_none()
+        {
+            state.caught_up = Some(self.radio.usage());
+            self.count(Tally { caught_up: 1, ..Tally::default() });
         }
     }
 
@@ -98,6 +105,17 @@ impl Meter {
     pub fn milestones(&self) -> [Option<Usage>; 2] {
         let state = self.state.lock();
         [state.caught_up, state.drained]
+    }
+
+    /// The longest link-up time in which it had captures to send, and none was confirmed.
+    pub fn longest_wait(&self) -> Duration {
+        let state = self.state.lock();
+        let end = state.drained.unwrap_or_else(|| self.radio.usage());
+        state.longest_wait.max(end.up_time.saturating_sub(state.at_confirmation.up_time))
+    }
+
+    fn count(&self, tally: Tally) {
+        self.shared.results.lock().count(self.shared.elapsed().as_secs(), &tally);
     }
 
     /// How long after `confirmed` it took that version or a later one.
@@ -115,11 +133,23 @@ impl Observer for Meter {
     }
 
     fn connected(&self) {
-        self.shared.results.lock().connect(self.shared.elapsed());
+        self.count(Tally { connections: 1, ..Tally::default() });
     }
 
     fn failed(&self, status: Option<StatusCode>) {
-        let is_refusal = matches!(status.map(|status| status.as_u16()), Some(429 | 503));
-        self.shared.results.lock().fail(self.shared.elapsed(), is_refusal);
+        let refused = u64::from(status.is_some_and(is_refusal));
+        self.count(Tally { refused, failed: 1 - refused, ..Tally::default() });
     }
+
+    fn polled(&self, status: StatusCode) {
+        self.count(Tally {
+            polls: 1,
+            refused_polls: is_refusal(status).into(),
+            ..Tally::default()
+        });
+    }
+}
+
+fn is_refusal(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 429 | 503)
 }

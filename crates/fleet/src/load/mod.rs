@@ -6,9 +6,13 @@
 mod captures;
 mod client;
 mod clients;
+mod feed;
+mod figures;
+mod logs;
 mod meter;
 mod nodes;
 mod online;
+mod parts;
 mod radio;
 mod results;
 mod shards;
@@ -22,6 +26,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::flags::count;
 use crate::harness::{Clock, Harness};
@@ -29,13 +34,18 @@ use crate::history::Time;
 use crate::link::Quality;
 use crate::shift::{self, Shift};
 use crate::traffic::{arrivals_after, random};
-use captures::{Captures, FeedCheck, PLACE_BITS};
+#[cfg(test)]
+pub use captures::CAPTURE_INTERVAL;
+use captures::PLACE_BITS;
+pub use captures::{Captures, Recipe};
 use clients::Clients;
+use feed::FeedCheck;
+use logs::Confirmed;
+pub use logs::judge_logs;
+use parts::{Assignment, Others};
 pub use results::Results;
 use transport::Destinations;
 
-/// One client in this many is in the first region.
-const HOT_REGION_EVERY: usize = 10;
 const DAY: Duration = Duration::from_hours(24);
 
 // A region of this size, with this many changes, brings a tablet as many bytes as one of 2M vectors
@@ -47,7 +57,7 @@ const DAY: Duration = Duration::from_hours(24);
     mut_arg("changes", |flag| flag.default_value("4200")),
     mut_arg("changes_per_write", |flag| flag.default_value("50")),
     mut_arg("captures", |flag| flag.default_value("3600")),
-    mut_arg("regions", |flag| flag.default_value("10").help("Regions of this part. The first part's first has a tenth of all the clients")),
+    mut_arg("regions", |flag| flag.default_value("10").help("Regions. The first is the busiest, and the others have equal shares of the clients")),
     mut_arg("tablets", |flag| flag.default_value("2").help("Real tablets among the clients")),
     mut_arg("cores", |flag| flag.default_value("2")),
     mut_arg("memory_mb", |flag| flag.default_value("256")),
@@ -61,6 +71,20 @@ pub struct Plan {
     /// Light clients, each enrolled as a tablet and with a link of its own
     #[arg(long, default_value_t = 500, value_parser = count())]
     clients: usize,
+    /// The busiest region has one in this many of them
+    #[arg(long, value_name = "N", default_value_t = 10, value_parser = value_parser!(u16).range(2..))]
+    busiest_one_in: u16,
+    /// Processes that share the clients, regions and tablets [default: as the limit on open files needs]
+    #[arg(long, value_name = "N", conflicts_with = "cloud", value_parser = count())]
+    processes: Option<usize>,
+    #[arg(long, hide = true, value_parser = Assignment::parse)]
+    pub assignment: Option<Assignment>,
+    /// Stop the clients at this moment, and look only for the captures that were confirmed
+    #[arg(long, conflicts_with_all = ["online_s", "limit_s"])]
+    stop_at_s: Option<u32>,
+    /// With --bucket every log is checked, so each process reads only this many captures from feeds
+    #[arg(long, value_name = "N", default_value_t = 500_000, requires = "bucket")]
+    feed_captures: u64,
     /// Seconds after which a client that hasn't caught up and drained fails the test
     #[arg(long, default_value_t = 900)]
     limit_s: u32,
@@ -73,6 +97,9 @@ pub struct Plan {
     /// Freeze one of the nodes that it starts at this moment, as if its machine were lost
     #[arg(long, conflicts_with = "cloud")]
     lose_node_at_s: Option<u32>,
+    /// How many nodes are frozen then
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "lose_node_at_s", value_parser = count())]
+    lost_nodes: usize,
     /// The most that a client sends at a time. A real link's packets have 1400, and cost more to take
     #[arg(long, default_value_t = 8400, value_parser = value_parser!(u16).range(500..))]
     burst_bytes: u16,
@@ -82,10 +109,13 @@ pub struct Plan {
 
 /// The light clients and regions of all the parts. Every part works it out alike from its flags.
 #[derive(Default)]
-struct Layout {
+pub struct Layout {
     prefix: String,
     regions: Vec<String>,
     clients: usize,
+    busiest_one_in: usize,
+    /// Whether each client is to send all its captures.
+    runs_to_the_end: bool,
     /// What each client holds when it reconnects.
     backlog: u64,
     /// How many a client captures in a second while it is online, and for how long it does so.
@@ -102,7 +132,32 @@ impl Layout {
         let clients = plan.clients * part.total() as usize;
         let online_rate = f64::from(plan.captures_per_day) / DAY.as_secs_f64();
         let online_time = Duration::from_secs(plan.online_s.into());
-        Layout { prefix, regions, clients, backlog: captures.into(), online_rate, online_time }
+        let (busiest_one_in, runs_to_the_end) =
+            (plan.busiest_one_in.into(), plan.stop_at_s.is_none());
+        let backlog = captures.into();
+        Layout {
+            prefix,
+            regions,
+            clients,
+            busiest_one_in,
+            runs_to_the_end,
+            backlog,
+            online_rate,
+            online_time,
+        }
+    }
+
+    #[cfg(test)]
+    pub fn of_one_client(region: &str, backlog: u64) -> Layout {
+        let regions = vec![region.into()];
+        Layout {
+            regions,
+            clients: 1,
+            busiest_one_in: 2,
+            runs_to_the_end: true,
+            backlog,
+            ..Layout::default()
+        }
     }
 
     /// When a client captures while it is online, counted from the start of that period.
@@ -123,12 +178,17 @@ impl Layout {
 
     /// Consecutive clients are in different regions, so each part has clients in all of them.
     fn region_of(&self, client: usize) -> usize {
-        let every = HOT_REGION_EVERY.min(self.regions.len());
+        let every = self.busiest_one_in.min(self.regions.len());
         match (client / every, client % every) {
             (_, 0) => 0,
             (round, _) => 1 + (client - round - 1) % (self.regions.len() - 1),
         }
     }
+}
+
+/// The number of the light client that has this name.
+pub fn client_number(device: &str) -> Option<usize> {
+    device.rsplit_once("client-")?.1.parse().ok()
 }
 
 /// What all the clients of this part share.
@@ -151,16 +211,38 @@ impl Shared {
     }
 }
 
+/// What some parts have found.
+#[derive(Serialize, Deserialize)]
+struct Finished {
+    results: Results,
+    confirmed: Confirmed,
+}
+
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.shift.captures < 1 << PLACE_BITS, "--captures must be under {}", 1 << PLACE_BITS);
     ensure!(plan.shift.html.is_none(), "a load has no page: use --json instead of --html");
-    ensure!(plan.lose_node_at_s.is_none() || plan.shift.nodes > 1, "losing a node takes two");
+    let has_survivor = plan.lose_node_at_s.is_none() || plan.shift.nodes > plan.lost_nodes;
+    ensure!(has_survivor, "--nodes must be more than the {} that it loses", plan.lost_nodes);
+    Ok(run_part(&parts::first_share(plan))?.results)
+}
+
+/// Runs as one of the processes that [`run`] has started.
+pub fn run_assignment(plan: &Plan) -> Result<()> {
+    plan.assignment.iter().try_for_each(|assignment| assignment.run(plan, run_part))
+}
+
+fn run_part(plan: &Plan) -> Result<Finished> {
     Harness::run(&plan.shift.deployment, |harness| drive(plan, harness))
 }
 
-fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
-    let shift = Shift::set_up(&plan.shift, harness)?;
+fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
+    let mut shift = Shift::open(&plan.shift, harness)?;
+    let others = match shift.cloud.nodes.is_empty() {
+        true => Others::default(),
+        false => Others::start(harness, &shift.cloud, plan.shift.part.total())?,
+    };
+    shift.import_and_download()?;
     let (cloud, layout) = (&shift.cloud, Layout::new(plan));
     let shared = Arc::new(Shared {
         results: Mutex::new(Results::new(plan, &layout, cloud)),
@@ -172,6 +254,7 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
         reconnected: OnceLock::new(),
         confirmed: AtomicU64::new(0),
     });
+    cloud.stand_in.iter().try_for_each(|stand_in| stand_in.teach(&shared.captures))?;
     cloud.barrier("imported", plan.shift.part)?;
     let offline = clients::enroll(plan, &shift, &shared)?;
     cloud.barrier("enrolled", plan.shift.part)?;
@@ -181,8 +264,16 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
 
     let (observed, clients) = shift.reconnect(|| {
         shared.reconnected.get_or_init(|| harness.clock.now());
-        let clients = Clients::start(plan, &shared, offline, &heads)?;
-        nodes::watch_during(plan, &shift, &shared, || clients.finish_shift_change(plan, harness))?;
+        let mut clients = Clients::start(plan, &shared, offline, &heads)?;
+        nodes::watch_during(plan, &shift, &shared, || {
+            clients.finish_shift_change(plan, &shift);
+            if plan.stop_at_s.is_some() {
+                clients.stop();
+                shift.plug_in();
+            }
+            // Until then, a lost node must stay silent for the other parts' clients.
+            cloud.meeting().map_or(Ok(()), |it| it.wait_for_all("finished", plan.shift.part))
+        })?;
         anyhow::Ok(clients)
     })?;
     let clients = clients?;
@@ -198,20 +289,44 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let confirmed = clients.confirmed();
     drop(clients);
 
+    let feeds = feeds_to_read(plan, &shift, &shared);
     shift.read_back(|office| {
-        let mut check = FeedCheck::new(&shared.layout, &shared.captures, &office.recorder.region);
+        let region = &office.recorder.region;
+        if !feeds.contains(region) {
+            return Ok(());
+        }
+        let mut check = FeedCheck::new(&shared.layout, &shared.captures, region);
         check.read(cloud, office, &confirmed)?;
         let mut results = shared.results.lock();
         results.verdicts.merge(check.verdicts);
         results.reordered += check.ahead_of_their_turn;
         Ok(())
     })?;
-    harness.shut_down()?;
     let mut tablets = shift.report(&observed, shift::Writers::AlsoUnrecorded);
     let mut results = std::mem::take(&mut *shared.results.lock());
     results.verdicts.merge(std::mem::take(&mut tablets.verdicts));
-    results.tablets = Some(tablets);
-    Ok(results)
+    (results.tablets, results.feeds_read) = (Some(tablets), feeds.len());
+    let mut finished = Finished { results, confirmed };
+    others.join(&mut finished)?;
+    if let Some(stand_in) = &cloud.stand_in {
+        harness.log("looking for every capture in the logs");
+        let logs = stand_in.walk_logs()?;
+        finished.results.verdicts.merge(judge_logs(&shared.layout, &finished.confirmed, &logs));
+        finished.results.are_logs_checked = true;
+    }
+    harness.log("done");
+    Ok(finished)
+}
+
+/// All of this part's regions, unless the logs are checked. Then those that fit its allowance, and
+/// first those with real tablets.
+fn feeds_to_read(plan: &Plan, shift: &Shift, shared: &Shared) -> Vec<String> {
+    let mut left = if plan.shift.deployment.bucket { plan.feed_captures } else { u64::MAX };
+    let fits = |region: &String| {
+        let expected = FeedCheck::new(&shared.layout, &shared.captures, region).expected();
+        left.checked_sub(expected as u64).inspect(|&rest| left = rest).is_some()
+    };
+    shift.offices().map(|office| office.recorder.region.clone()).filter(fits).collect()
 }
 
 #[cfg(test)]
@@ -221,7 +336,7 @@ mod tests {
     #[test]
     fn one_region_has_a_tenth_of_the_fleet_and_the_others_equal_shares() {
         let regions = vec![String::new(); 300];
-        let layout = Layout { regions, clients: 40_000, ..Layout::default() };
+        let layout = Layout { regions, clients: 40_000, busiest_one_in: 10, ..Layout::default() };
         let mut counts = [0; 300];
         (0..layout.clients).for_each(|client| counts[layout.region_of(client)] += 1);
         assert_eq!(counts[0], 4_000);

@@ -31,6 +31,11 @@ impl NodeLog {
         self.is_lost.then(|| self.samples.last().map_or(Duration::ZERO, |sample| sample.0))
     }
 
+    /// Its heap when the clients reconnected.
+    pub fn first_heap_bytes(&self) -> u64 {
+        self.samples.first().map_or(0, |sample| sample.1.heap_bytes)
+    }
+
     /// How its counters grew within these seconds, and over how long.
     pub fn growth(&self, seconds: &Range<usize>) -> Option<(Metrics, Duration)> {
         let mut within =
@@ -46,7 +51,7 @@ pub fn watch_during(
     plan: &Plan,
     shift: &Shift,
     shared: &Shared,
-    work: impl FnOnce(),
+    work: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let (cloud, is_over) = (&shift.cloud, AtomicBool::new(false));
     let goes_on = || {
@@ -58,7 +63,7 @@ pub fn watch_during(
     let watch = || {
         for_each(watched, usize::MAX, |_, node| {
             let mut log = NodeLog { url: node.url.clone(), samples: Vec::new(), is_lost: false };
-            while goes_on() {
+            while log.samples.is_empty() && !log.is_lost || goes_on() {
                 let metrics = cloud.metrics_of(node);
                 log.is_lost = metrics.is_err();
                 log.samples.extend(metrics.map(|metrics| (shared.elapsed(), metrics)));
@@ -80,28 +85,34 @@ pub fn watch_during(
         }
     };
     let lose_node = || -> Result<()> {
-        let (Some(moment), Some(node)) = (plan.lose_node_at_s, cloud.nodes.last()) else {
+        let Some(moment) = plan.lose_node_at_s.filter(|_| !cloud.nodes.is_empty()) else {
             return Ok(());
         };
+        let lost = || cloud.nodes.iter().rev().take(plan.lost_nodes);
         while shared.elapsed().as_secs() < moment.into() {
             if !goes_on() {
                 return Ok(());
             }
         }
-        shift.harness.log("a node is lost");
-        node.server.freeze()?;
+        shift.harness.log(format_args!("losing {} of the nodes", plan.lost_nodes));
+        shared.results.lock().lost_at = Some(shared.elapsed());
+        lost().try_for_each(|node| node.server.freeze())?;
         while goes_on() {}
-        // The calls that still wait for it fail at once, and go to the others.
-        node.server.kill();
+        // The calls that still wait for them fail at once, and go to the others.
+        lost().for_each(|node| node.server.kill());
         Ok(())
     };
-    let (logs, lost) = std::thread::scope(|scope| {
+    let (worked, logs, lost) = std::thread::scope(|scope| {
         let (watching, losing) = (scope.spawn(watch), scope.spawn(lose_node));
         scope.spawn(time_the_status);
-        work();
+        let worked = work();
         is_over.store(true, Relaxed);
-        (watching.join().expect("watching doesn't panic"), losing.join().expect("nor does losing"))
+        (
+            worked,
+            watching.join().expect("watching doesn't panic"),
+            losing.join().expect("nor does losing"),
+        )
     });
     shared.results.lock().nodes = logs?;
-    lost
+    worked.and(lost)
 }

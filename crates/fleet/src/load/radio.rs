@@ -3,12 +3,12 @@
 //! It is as slow and as often cut as a [`crate::link::Link`], but it needs no proxy, so one machine
 //! can hold thousands. It lies below TLS, so handshakes and headers take their share of it.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -26,10 +26,17 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 use crate::link::{Direction, Quality, Usage};
 
 /// How late a timer may fire without costing the link any of its rate.
-const TIMER_SLACK: Duration = Duration::from_millis(20);
+const TIMER_SLACK: Duration = Duration::from_millis(40);
 /// Small, so that a node sees a slow reader.
 const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
 const NEVER: Duration = Duration::from_hours(24 * 365);
+
+static OPEN_SOCKETS: AtomicU64 = AtomicU64::new(0);
+
+/// How many connections this process's light clients have.
+pub fn open_sockets() -> u64 {
+    OPEN_SOCKETS.load(Relaxed)
+}
 
 #[derive(Debug)]
 pub struct Radio {
@@ -131,6 +138,7 @@ impl Radio {
             tcp = connect => tcp?,
         };
         let now = Instant::now();
+        OPEN_SOCKETS.fetch_add(1, Relaxed);
         Ok(Socket {
             tcp,
             radio: self.clone(),
@@ -210,6 +218,12 @@ impl Socket {
     }
 }
 
+impl Drop for Socket {
+    fn drop(&mut self) {
+        OPEN_SOCKETS.fetch_sub(1, Relaxed);
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -247,16 +261,34 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         this.check_link(context)?;
         let on_air = &mut this.on_air[Direction::Up as usize];
         if this.paid_bytes == 0 {
-            this.paid_bytes = bytes.len().min(this.radio.burst_bytes);
+            this.paid_bytes =
+                slices.iter().map(|it| it.len()).sum::<usize>().min(this.radio.burst_bytes);
             on_air.as_mut().reset(this.radio.reserve(this.paid_bytes, Direction::Up));
         }
         ready!(on_air.as_mut().poll(context));
-        let paid = &bytes[..bytes.len().min(this.paid_bytes)];
-        let written = ready!(Pin::new(&mut this.tcp).poll_write(context, paid))?;
+        let (mut paid, mut left) = (Vec::new(), this.paid_bytes);
+        for slice in slices {
+            let len = slice.len().min(left);
+            paid.extend((len > 0).then(|| IoSlice::new(&slice[..len])));
+            left -= len;
+        }
+        let written = ready!(Pin::new(&mut this.tcp).poll_write_vectored(context, &paid))?;
         (this.paid_bytes, this.awaits_reply) = (this.paid_bytes - written, true);
         let mut sent = this.sent.lock();
         *sent = Sent { bytes: sent.bytes + written, last: Instant::now() };

@@ -18,8 +18,10 @@ use crate::report::{Latencies, Report};
 
 /// The resolution of a region's stalls.
 const TICK: Duration = Duration::from_millis(250);
+pub const STARVED_AFTER: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Results {
     pub(super) setting: Setting,
     pub(super) clients: u64,
@@ -30,6 +32,10 @@ pub struct Results {
     /// In link-up time.
     pub(super) caught_up: Latencies,
     pub(super) drained: Latencies,
+    /// Each client's longest link-up time with captures to send and none confirmed.
+    pub(super) longest_waits: Latencies,
+    /// The clients for which that was over [`STARVED_AFTER`].
+    pub(super) starved: u64,
     pub(super) catch_up_bytes: u64,
     pub(super) cuts: u64,
     pub(super) lost_replies: u64,
@@ -41,6 +47,10 @@ pub struct Results {
     /// For each region, the ticks in which it confirmed an upload.
     region_ticks: Vec<BTreeSet<u32>>,
     pub(super) nodes: Vec<NodeLog>,
+    /// When the run itself froze some of them.
+    pub(super) lost_at: Option<Duration>,
+    pub(super) feeds_read: usize,
+    pub(super) are_logs_checked: bool,
     /// How long `/v1/status` took during the shift change.
     pub(super) statuses: Latencies,
     pub(super) online: Vec<Period>,
@@ -98,13 +108,24 @@ pub struct Confirmation {
 
 /// What happened in one second, or in several.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Tally {
     pub captures: u64,
     pub bytes: u64,
     pub connections: u64,
     pub refused: u64,
     pub failed: u64,
+    pub polls: u64,
+    pub refused_polls: u64,
+    pub caught_up: u64,
     pub drained: u64,
+    pub driver_cpu: Duration,
+    pub stand_in_cpu: Duration,
+    /// These three are gauges, so a sum of seconds has to be divided by their number.
+    pub sockets: u64,
+    /// Above what it was before the clients were made.
+    pub driver_heap_bytes: u64,
+    pub stand_in_heap_bytes: u64,
     /// On a good link.
     pub longest_stall: Duration,
 }
@@ -117,7 +138,15 @@ impl Tally {
             connections: self.connections + other.connections,
             refused: self.refused + other.refused,
             failed: self.failed + other.failed,
+            polls: self.polls + other.polls,
+            refused_polls: self.refused_polls + other.refused_polls,
+            caught_up: self.caught_up + other.caught_up,
             drained: self.drained + other.drained,
+            driver_cpu: self.driver_cpu + other.driver_cpu,
+            stand_in_cpu: self.stand_in_cpu + other.stand_in_cpu,
+            sockets: self.sockets + other.sockets,
+            driver_heap_bytes: self.driver_heap_bytes + other.driver_heap_bytes,
+            stand_in_heap_bytes: self.stand_in_heap_bytes + other.stand_in_heap_bytes,
             longest_stall: self.longest_stall.max(other.longest_stall),
         }
     }
@@ -149,16 +178,15 @@ impl Results {
         self.count(at.as_secs(), &tally);
     }
 
-    pub(super) fn connect(&mut self, at: Duration) {
-        self.count(at.as_secs(), &Tally { connections: 1, ..Tally::default() });
-    }
-
-    pub(super) fn fail(&mut self, at: Duration, is_refusal: bool) {
-        let refused = u64::from(is_refusal);
-        self.count(at.as_secs(), &Tally { refused, failed: 1 - refused, ..Tally::default() });
-    }
-
-    pub(super) fn finish_client(&mut self, caught_up: Usage, drained: Usage, in_all: Usage) {
+    pub(super) fn finish_client(
+        &mut self,
+        caught_up: Usage,
+        drained: Usage,
+        in_all: Usage,
+        longest_wait: Duration,
+    ) {
+        self.longest_waits.add(longest_wait);
+        self.starved += u64::from(longest_wait > STARVED_AFTER);
         self.caught_up.add(caught_up.up_time);
         self.drained.add(drained.up_time);
         self.catch_up_bytes += caught_up.bytes_down;
@@ -177,6 +205,9 @@ impl Results {
         self.stalls.merge(&other.stalls);
         self.caught_up.merge(&other.caught_up);
         self.drained.merge(&other.drained);
+        self.longest_waits.merge(&other.longest_waits);
+        self.starved += other.starved;
+        self.feeds_read += other.feeds_read;
         self.catch_up_bytes += other.catch_up_bytes;
         self.reordered += other.reordered;
         self.cuts += other.cuts;
@@ -205,7 +236,8 @@ impl Results {
             drained += tally.drained;
             100 * drained >= self.clients
         });
-        let end = end.unwrap_or(self.seconds.len());
+        // The last second is not a whole one.
+        let end = end.unwrap_or(self.seconds.len().saturating_sub(1));
         (2 * RAMP.as_secs() as usize).min(end)..end
     }
 
@@ -221,7 +253,7 @@ impl Results {
         TICK * used.filter_map(longest_gap).max().unwrap_or(0)
     }
 
-    fn count(&mut self, second: u64, tally: &Tally) {
+    pub(super) fn count(&mut self, second: u64, tally: &Tally) {
         let second = second as usize;
         self.seconds.resize(self.seconds.len().max(second + 1), Tally::default());
         self.seconds[second] = self.seconds[second].plus(tally);

@@ -69,9 +69,9 @@ impl Results {
     }
 
     /// The peak, and if a node was lost in it, the times before and after that.
-    fn phases(&self) -> Vec<(String, Range<usize>)> {
+    pub(super) fn phases(&self) -> Vec<(String, Range<usize>)> {
         let peak = self.peak();
-        let lost = self.nodes.iter().filter_map(NodeLog::lost_at).min();
+        let lost = self.lost_at.or(self.nodes.iter().filter_map(NodeLog::lost_at).min());
         let lost = lost.map(|at| at.as_secs() as usize + 1).filter(|second| peak.contains(second));
         let mut phases = vec![("the peak", peak.clone())];
         phases.extend(lost.into_iter().flat_map(|lost| {
@@ -95,6 +95,7 @@ impl Results {
                 &format!("{:.0}%", 100.0 * rate(sum.bytes) as f64 / offered),
                 &HumanCount(rate(sum.connections)),
                 &HumanCount(sum.refused),
+                &HumanCount(sum.refused_polls),
                 &HumanCount(sum.failed),
                 &format!("{:.1} s", sum.longest_stall.as_secs_f64()),
             ])
@@ -106,6 +107,7 @@ impl Results {
             &"of the links",
             &"connections/s",
             &"refused",
+            &"of them polls",
             &"failed",
             &"a client's longest stall",
         ]);
@@ -214,7 +216,7 @@ impl fmt::Display for Results {
         let mut tables =
             vec![self.timeline(), self.cloud_table(), self.wait_table(), self.online_table()];
         tables.extend(self.tablets.iter().flat_map(|tablets| tablets.tables()));
-        tables.push(verdict_table(&self.verdicts));
+        tables.extend([verdict_table(&self.verdicts), self.figures()]);
         // A table with only its header is of something that wasn't run.
         tables.iter().filter(|table| table.0.len() > 1).try_for_each(|table| write!(f, "\n{table}"))
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Request, Response, Uri, header};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::client::conn::http1::{Builder, SendRequest};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::client::Resumption;
@@ -50,6 +50,9 @@ pub trait Observer: Send + Sync {
 
     /// A request had an error status, or else no answer though the link was good.
     fn failed(&self, status: Option<http::StatusCode>);
+
+    /// A poll was answered.
+    fn polled(&self, status: http::StatusCode);
 }
 
 /// Where all the clients can connect to.
@@ -209,7 +212,12 @@ impl RadioTransport {
 #[async_trait::async_trait]
 impl Transport for RadioTransport {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
-        self.observe(self.exchange(request)).await
+        let is_poll = request.uri().path().ends_with("/poll");
+        let reply = self.observe(self.exchange(request)).await?;
+        if is_poll {
+            self.observer.polled(reply.status());
+        }
+        Ok(reply)
     }
 
     async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
@@ -230,7 +238,9 @@ impl std::fmt::Debug for RadioTransport {
 async fn start_http(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
 ) -> io::Result<Sender> {
-    let (sender, connection) = handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    let handshake =
+        Builder::new().read_buf_exact_size(Some(TLS_RECORD_BYTES)).handshake(TokioIo::new(stream));
+    let (sender, connection) = handshake.await.map_err(io::Error::other)?;
     tokio::spawn(connection);
     Ok(sender)
 }

@@ -85,13 +85,23 @@ pub fn run(plan: &Plan) -> Result<Report> {
 impl<'a> Shift<'a> {
     /// Starts the cloud, imports the regions, and gives each tablet its first download.
     pub fn set_up(plan: &'a Plan, harness: &'a Harness) -> Result<Shift<'a>> {
+        let mut shift = Shift::open(plan, harness)?;
+        shift.import_and_download().map(|()| shift)
+    }
+
+    /// Only starts the cloud.
+    pub fn open(plan: &'a Plan, harness: &'a Harness) -> Result<Shift<'a>> {
         ensure!(u64::from(plan.changes) <= plan.vectors, "--changes must not exceed --vectors");
         let vectors = plan.source.open(plan.seed)?;
         let mix = Mix::new(plan, &*vectors)?;
         let cloud = Cloud::open(harness, plan.nodes, vectors.dim())?;
         let (regions, members) = (Vec::new(), Vec::new());
-        let mut shift = Shift { plan, harness, cloud, vectors, mix, regions, members };
-        shift.import_and_download().map(|()| shift)
+        Ok(Shift { plan, harness, cloud, vectors, mix, regions, members })
+    }
+
+    /// Puts every tablet on a cable, so that it soon has nothing left to do.
+    pub fn plug_in(&self) {
+        self.members.iter().for_each(|member| member.process.link.switch_to(Network::Wired));
     }
 
     /// The back office's client of each region.
@@ -102,10 +112,8 @@ impl<'a> Shift<'a> {
     /// Syncs each tablet once more, and reads each region's state, feed and some of its records.
     pub fn read_back(&self, read_feed: impl Fn(&Client) -> Result<()> + Sync) -> Result<()> {
         self.harness.log("syncing once more, and reading the cloud's feed");
-        self.each_tablet(|_, member| {
-            member.process.link.switch_to(Network::Wired);
-            member.process.tablet.sync()
-        })?;
+        self.plug_in();
+        self.each_tablet(|_, member| member.process.tablet.sync())?;
         self.each_region(|region| {
             let inserted = region.inserted.clone().take(READ_BACK).map(|row| insert(row, 0).id);
             let deleted = region.deleted.iter().take(READ_BACK).map(|(id, _)| id.clone());
@@ -114,7 +122,7 @@ impl<'a> Shift<'a> {
         })
     }
 
-    fn import_and_download(&mut self) -> Result<()> {
+    pub fn import_and_download(&mut self) -> Result<()> {
         let (plan, harness) = (self.plan, self.harness);
         // Rows that are sure to be used come first, so that real files cover them.
         let mut rows = Rows::of_part(plan.part);

@@ -3,26 +3,35 @@
 //! A folder answers in microseconds, which hides every call that a node makes after another. It also
 //! spares a node the signing and the HTTP of its S3 client. This server has the calls that a node
 //! makes, under any bucket's name. It checks no signature, so it listens only on loopback.
+//!
+//! A load tells it its [`Captures`]. It then [drops their bytes](contents), and can [look for them](logs).
+
+mod contents;
+mod logs;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{get, put};
 use axum::serve::ListenerExt;
+use axum::{Json, Router};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::load::Captures;
+use contents::Contents;
+pub use logs::Logged;
 
 /// The most entries in a page of a listing.
 const LIST_PAGE: usize = 1000;
@@ -45,13 +54,14 @@ pub struct Plan {
 struct Buckets {
     /// By `BUCKET/KEY`.
     objects: RwLock<BTreeMap<String, Object>>,
+    captures: OnceLock<Captures>,
     read_time: Duration,
     write_time: Duration,
 }
 
 #[derive(Clone)]
 struct Object {
-    bytes: Bytes,
+    contents: Arc<Contents>,
     written: DateTime<Utc>,
     /// Nodes see each other's heartbeats by the change of this tag in a listing.
     e_tag: String,
@@ -73,10 +83,47 @@ fn router(plan: &Plan) -> Router {
         [plan.get_ms, plan.put_ms].map(u64::from).map(Duration::from_millis);
     Router::new()
         .route("/healthz", get(()))
+        .route("/-/captures/{dim}", put(learn_captures))
+        .route("/-/logs/{bucket}", get(walk_logs))
         .route("/{bucket}", get(list).post(delete_many))
         .route("/{bucket}/{*key}", get(read).put(write).delete(delete))
         .layer(DefaultBodyLimit::disable())
-        .with_state(Arc::new(Buckets { objects: RwLock::default(), read_time, write_time }))
+        .with_state(Arc::new(Buckets {
+            objects: RwLock::default(),
+            captures: OnceLock::new(),
+            read_time,
+            write_time,
+        }))
+}
+
+/// Takes a load's [`Captures::pool`], once.
+async fn learn_captures(
+    State(buckets): State<Arc<Buckets>>,
+    Path(dim): Path<u16>,
+    pool: Bytes,
+) -> StatusCode {
+    let block_bytes = usize::from(dim) * cellsync_sync::FRAME_WRITES * size_of::<f32>();
+    if pool.is_empty() || !pool.len().is_multiple_of(block_bytes) {
+        return StatusCode::BAD_REQUEST;
+    }
+    let captures = Captures::of_pool(dim.into(), bytemuck::pod_collect_to_vec(&pool));
+    buckets.captures.set(captures).map_or(StatusCode::CONFLICT, |()| StatusCode::OK)
+}
+
+async fn walk_logs(
+    State(buckets): State<Arc<Buckets>>,
+    Path(bucket): Path<String>,
+) -> Result<Json<BTreeMap<String, Logged>>, StatusCode> {
+    let walk = move || {
+        let start = format!("{bucket}/");
+        let own = |(name, object): (&String, &Object)| {
+            Some((name.strip_prefix(&start)?.to_owned(), object.contents.clone()))
+        };
+        let objects = buckets.objects.read().iter().filter_map(own).collect();
+        Some(Json(logs::Store { objects, captures: buckets.captures.get()? }.walk_logs()))
+    };
+    let logs = tokio::task::spawn_blocking(walk).await.expect("walking doesn't panic");
+    logs.ok_or(StatusCode::CONFLICT)
 }
 
 /// Does `work` half way through `time`, so that a call takes effect while it is under way.
@@ -94,17 +141,20 @@ async fn read(
     headers: HeaderMap,
 ) -> Response {
     let find = || buckets.objects.read().get(&format!("{bucket}/{key}")).cloned();
-    let Some(Object { bytes, written, e_tag }) = within(buckets.read_time, find).await else {
+    let Some(Object { contents, written, e_tag }) = within(buckets.read_time, find).await else {
         return refusal(StatusCode::NOT_FOUND, "NoSuchKey");
     };
     let about = [(header::ETAG, e_tag), (header::LAST_MODIFIED, written.to_rfc2822())];
-    let Some((first, last)) = byte_range(&headers) else { return (about, bytes).into_response() };
-    if first >= bytes.len() || last < first {
+    let (len, read) = (contents.len(), |range| contents.read(range, buckets.captures.get()));
+    let Some((first, last)) = byte_range(&headers) else {
+        return (about, read(0..len)).into_response();
+    };
+    if first >= len || last < first {
         return refusal(StatusCode::RANGE_NOT_SATISFIABLE, "InvalidRange");
     }
-    let last = last.min(bytes.len() - 1);
-    let range = [(header::CONTENT_RANGE, format!("bytes {first}-{last}/{}", bytes.len()))];
-    (StatusCode::PARTIAL_CONTENT, about, range, bytes.slice(first..=last)).into_response()
+    let last = last.min(len - 1);
+    let range = [(header::CONTENT_RANGE, format!("bytes {first}-{last}/{len}"))];
+    (StatusCode::PARTIAL_CONTENT, about, range, read(first..last + 1)).into_response()
 }
 
 /// The first and the last byte that a request asks for. A node always names both.
@@ -121,15 +171,16 @@ async fn write(
     body: Bytes,
 ) -> Response {
     let e_tag = format!("\"{:016x}\"", xxh3_64(&body));
-    // A copy, since a short body would keep its connection's whole buffer alive.
-    let (name, bytes) = (format!("{bucket}/{key}"), Vec::from(body).into_boxed_slice().into());
+    let contents = Arc::new(Contents::new(&body, buckets.captures.get()));
+    drop(body);
+    let name = format!("{bucket}/{key}");
     let store = || {
         let mut objects = buckets.objects.write();
         if headers.contains_key(header::IF_NONE_MATCH) && objects.contains_key(&name) {
             return refusal(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
         }
         let written = SystemTime::now().into();
-        objects.insert(name, Object { bytes, written, e_tag: e_tag.clone() });
+        objects.insert(name, Object { contents, written, e_tag: e_tag.clone() });
         [(header::ETAG, e_tag)].into_response()
     };
     within(buckets.write_time, store).await
@@ -236,7 +287,7 @@ impl Buckets {
                 after = Some(key.clone());
                 page.contents.push(Listed {
                     key,
-                    size: object.bytes.len(),
+                    size: object.contents.len(),
                     last_modified: object.written,
                     e_tag: object.e_tag.clone(),
                 });

@@ -73,7 +73,7 @@ fn a_load_in_several_processes_finds_its_captures_in_a_store_that_drops_them() {
         --vectors 1000 --changes 100 --delay-ms 10 --cut-every-s 4 --cut-for-s 0.3 --memory-mb 0 \
         --burst-bytes 1400 --lose-node-at-s 1";
     let all_arrived = "All of a client's captures have arrived by the end";
-    for (ending, is_whole) in [("--captures 400", true), ("--captures 5000 --stop-at-s 4", false)] {
+    for (ending, is_whole) in [("--captures 400", true), ("--captures 1200 --stop-at-s 4", false)] {
         let stdout = succeed(&format!("{flags} {ending}"), &tempfile::tempdir().unwrap());
         assert!(stdout.contains("Clients 40, regions 4,"), "{stdout}");
         assert!(stdout.contains("passed, on every log and 4 of 4 feeds"), "{stdout}");

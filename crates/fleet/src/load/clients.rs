@@ -126,11 +126,16 @@ impl Clients {
                 LightClient::start(shared, (number, &token), holds, meter.clone())?;
             let syncer = Arc::new(syncer);
             all.push(Running { name: token.device, syncer: syncer.clone(), client, meter });
-            let sync = async move {
+            // As one task, each would be polled at every event of the other.
+            let (shard, uploader) = (shards.of(place), syncer.clone());
+            shard.spawn(async move {
                 sleep_until(start).await;
-                tokio::join!(syncer.upload_forever(), syncer.download_forever());
-            };
-            shards.of(place).spawn(sync);
+                uploader.upload_forever().await
+            });
+            shard.spawn(async move {
+                sleep_until(start).await;
+                syncer.download_forever().await
+            });
         }
         shards.all().for_each(|shard| drop(shard.spawn(time_the_timers(shared.clone()))));
         Ok(Clients { shared: shared.clone(), all, shards, heap_before })

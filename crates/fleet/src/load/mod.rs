@@ -82,7 +82,7 @@ pub struct Plan {
     /// Stop the clients at this moment, and look only for the captures that were confirmed
     #[arg(long, conflicts_with_all = ["online_s", "limit_s"])]
     stop_at_s: Option<u32>,
-    /// With --bucket every log is checked, so each process reads only this many captures from feeds
+    /// With --bucket every log is checked, so each process with a real tablet reads only this many captures from feeds
     #[arg(long, value_name = "N", default_value_t = 500_000, requires = "bucket")]
     feed_captures: u64,
     /// Seconds after which a client that hasn't caught up and drained fails the test
@@ -321,7 +321,11 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
 /// All of this part's regions, unless the logs are checked. Then those that fit its allowance, and
 /// first those with real tablets.
 fn feeds_to_read(plan: &Plan, shift: &Shift, shared: &Shared) -> Vec<String> {
-    let mut left = if plan.shift.deployment.bucket { plan.feed_captures } else { u64::MAX };
+    let mut left = match (plan.shift.deployment.bucket, plan.shift.tablets) {
+        (false, _) => u64::MAX,
+        (true, 0) => return Vec::new(),
+        (true, _) => plan.feed_captures,
+    };
     let fits = |region: &String| {
         let expected = FeedCheck::new(&shared.layout, &shared.captures, region).expected();
         left.checked_sub(expected as u64).inspect(|&rest| left = rest).is_some()

@@ -16,8 +16,8 @@ use super::{Finished, Plan};
 use crate::flags::Part;
 use crate::harness::{Cloud, Harness, Meeting};
 
-/// A client has up to four connections, and the process needs some files of its own.
-const FILES_PER_CLIENT: u64 = 5;
+/// A client has three connections, and five or more while the nodes are late.
+const FILES_PER_CLIENT: u64 = 10;
 
 /// What one of the other parts is told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,9 +70,10 @@ pub fn first_share(plan: &Plan) -> Plan {
 
 fn share(plan: &Plan, number: u64, total: u64) -> Plan {
     let mut plan = plan.clone();
-    for count in [&mut plan.clients, &mut plan.shift.regions, &mut plan.shift.tablets] {
+    for count in [&mut plan.clients, &mut plan.shift.regions] {
         *count = count.div_ceil(total as usize);
     }
+    plan.shift.tablets = (plan.shift.tablets + (total - number) as usize) / total as usize;
     plan.shift.part = Part::new(number, total);
     plan
 }

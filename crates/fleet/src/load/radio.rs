@@ -4,23 +4,23 @@
 //! can hold thousands. It lies below TLS, so handshakes and headers take their share of it.
 
 use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::link::{Direction, Quality, Usage};
@@ -29,6 +29,8 @@ use crate::link::{Direction, Quality, Usage};
 const TIMER_SLACK: Duration = Duration::from_millis(40);
 /// Small, so that a node sees a slow reader.
 const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
+/// The most that is received at a time. A node can't tell, as the socket's buffer lies between.
+const READ_BYTES: usize = 8400;
 const NEVER: Duration = Duration::from_hours(24 * 365);
 
 static OPEN_SOCKETS: AtomicU64 = AtomicU64::new(0);
@@ -40,7 +42,7 @@ pub fn open_sockets() -> u64 {
 
 #[derive(Debug)]
 pub struct Radio {
-    /// The most that one system call sends or receives.
+    /// The most that one system call sends.
     burst_bytes: usize,
     began: Instant,
     state: Mutex<State>,
@@ -146,10 +148,9 @@ impl Radio {
             cuts_before,
             round_trip,
             sent: Arc::new(Mutex::new(Sent { bytes: 0, last: now })),
-            flushed: Arc::default(),
             on_air: [(); 2].map(|()| Box::pin(sleep_until(now))),
             paid_bytes: 0,
-            received: BytesMut::new(),
+            received: Bytes::new(),
             awaits_reply: false,
         })
     }
@@ -191,14 +192,12 @@ pub struct Socket {
     cuts_before: u64,
     round_trip: Duration,
     pub sent: Arc<Mutex<Sent>>,
-    /// Wakes those who wait for it to have sent all that it was given.
-    pub flushed: Arc<Notify>,
     /// For each [`Direction`], ends when its bytes have crossed.
     on_air: [Pin<Box<Sleep>>; 2],
     /// Bytes to send whose air time is reserved.
     paid_bytes: usize,
     /// Bytes that were read and are still crossing.
-    received: BytesMut,
+    received: Bytes,
     awaits_reply: bool,
 }
 
@@ -233,19 +232,17 @@ impl AsyncRead for Socket {
         let this = self.get_mut();
         this.check_link(context)?;
         let on_air = &mut this.on_air[Direction::Down as usize];
-        while this.received.is_empty() {
-            this.received = BytesMut::new();
-            ready!(this.tcp.poll_read_ready(context))?;
-            this.received.reserve(this.radio.burst_bytes);
-            // Unlike `try_read_buf`, this knows after a short read that another would find nothing.
-            match pin!(this.tcp.read_buf(&mut this.received)).poll(context)? {
-                Poll::Ready(0) => return Poll::Ready(Ok(())),
-                Poll::Ready(bytes) => {
-                    let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
-                    on_air.as_mut().reset(this.radio.reserve(bytes, Direction::Down) + delay);
-                }
-                Poll::Pending => return Poll::Pending,
+        if this.received.is_empty() {
+            this.received = Bytes::new();
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut read = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut this.tcp).poll_read(context, &mut read))?;
+            if read.filled().is_empty() {
+                return Poll::Ready(Ok(()));
             }
+            this.received = Bytes::copy_from_slice(read.filled());
+            let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
+            on_air.as_mut().reset(this.radio.reserve(this.received.len(), Direction::Down) + delay);
         }
         ready!(on_air.as_mut().poll(context));
         let bytes = buffer.remaining().min(this.received.len());
@@ -296,7 +293,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        self.flushed.notify_waiters();
         Poll::Ready(Ok(()))
     }
 
@@ -307,7 +303,7 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::*;

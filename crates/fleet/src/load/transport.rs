@@ -1,31 +1,29 @@
 //! HTTP over a light client's [`Radio`], with connections and TLS sessions of its own.
 
+mod http1;
+mod idle;
 mod streams;
 
-use std::convert::Infallible;
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::{Poll, ready};
 
 use anyhow::Result;
 use bytes::Bytes;
 use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use cellsync_sync::{Body, Transport, UploadPieces};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, stream};
 use http::{HeaderValue, Request, Response, Uri, header};
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full};
-use hyper::client::conn::http1::{Builder, SendRequest};
-use hyper_util::rt::TokioIo;
+use http1::{Exchange, Io, RequestBody};
+use idle::{Connection, Pool};
 use parking_lot::Mutex;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use streams::StreamWatch;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
 use super::radio::{Radio, Sent};
@@ -33,12 +31,8 @@ use crate::harness::Endpoint;
 
 /// A longer upload than this has frames, and doesn't only ask for the marks.
 const HEAD_BYTES: usize = 200;
-/// After its reply, a connection that isn't ready within this time is still sending, and is closed.
-const REUSE_LIMIT: Duration = Duration::from_millis(50);
-/// rustls keeps eight tickets for each server.
-const TLS_SESSIONS: usize = 8 * 32;
-
-type Sender = SendRequest<UnsyncBoxBody<Bytes, Infallible>>;
+/// rustls keeps so many for each host.
+const TLS_TICKETS: usize = 8;
 
 /// Learns what became of a client's requests.
 pub trait Observer: Send + Sync {
@@ -87,17 +81,7 @@ pub struct RadioTransport {
     observer: Arc<dyn Observer>,
     tls: TlsConnector,
     /// It is replaced as a whole, so that connections in use don't come back after a `reconnect`.
-    idle: Mutex<Pool>,
-}
-
-type Pool = Arc<Mutex<Vec<Connection>>>;
-
-struct Connection {
-    /// Its place among the destinations.
-    endpoint: usize,
-    sender: Sender,
-    flushed: Arc<Notify>,
-    sent: Arc<Mutex<Sent>>,
+    idle: Mutex<Arc<Pool>>,
 }
 
 impl RadioTransport {
@@ -107,7 +91,9 @@ impl RadioTransport {
         observer: Arc<dyn Observer>,
     ) -> Self {
         let mut tls = destinations.tls.clone();
-        tls.resumption = Resumption::in_memory_sessions(TLS_SESSIONS);
+        let hosts = BTreeSet::from_iter(destinations.endpoints.iter().map(|it| it.address.ip()));
+        // Its cache always keeps one place free.
+        tls.resumption = Resumption::in_memory_sessions(TLS_TICKETS * (hosts.len() + 1));
         let (tls, idle) = (Arc::new(tls).into(), Mutex::default());
         RadioTransport { destinations, radio, observer, tls, idle }
     }
@@ -116,18 +102,18 @@ impl RadioTransport {
         let destination = &self.destinations.endpoints[endpoint];
         let socket = self.radio.connect(destination.address).await?;
         self.observer.connected();
-        let (sent, flushed) = (socket.sent.clone(), socket.flushed.clone());
-        let sender = if destination.has_tls() {
+        let sent = socket.sent.clone();
+        let io: Box<dyn Io> = if destination.has_tls() {
             let host = ServerName::try_from(uri.host().unwrap_or_default().to_owned());
-            start_http(self.tls.connect(host.map_err(io::Error::other)?, socket).await?).await?
+            Box::new(self.tls.connect(host.map_err(io::Error::other)?, socket).await?)
         } else {
-            start_http(socket).await?
+            Box::new(socket)
         };
-        Ok(Connection { endpoint, sender, flushed, sent })
+        Ok(Connection { endpoint, io, sent })
     }
 
     /// A connection for `request`, with the pool that it goes back to.
-    async fn route<B>(&self, request: &mut Request<B>) -> io::Result<(Connection, Pool)> {
+    async fn route<B>(&self, request: &mut Request<B>) -> io::Result<(Connection, Arc<Pool>)> {
         let uri = std::mem::take(request.uri_mut());
         let (origin, path) =
             (uri.authority().map_or("", |origin| origin.as_str()), uri.path_and_query());
@@ -141,15 +127,10 @@ impl RadioTransport {
         headers.insert(header::ACCEPT, HeaderValue::from_static("*/*"));
 
         let idle = self.idle.lock().clone();
-        let reused = {
-            let mut idle = idle.lock();
-            idle.retain(|connection| !connection.sender.is_closed());
-            let place = idle.iter().rposition(|connection| connection.endpoint == endpoint);
-            place.map(|place| idle.remove(place))
-        };
-        let connection = match reused {
+        let connection = match idle.take(endpoint) {
             Some(connection) => connection,
-            None => self.connect(endpoint, &uri).await?,
+            // A handshake's state would otherwise take room in each request for as long as that lasts.
+            None => Box::pin(self.connect(endpoint, &uri)).await?,
         };
         Ok((connection, idle))
     }
@@ -161,34 +142,37 @@ impl RadioTransport {
             let (sent, total) = (connection.sent.clone(), connection.sent.lock().bytes + bytes);
             UploadWatch { observer: &*self.observer, sent, total }
         });
-        self.send_on(connection, idle, request.map(|body| Full::new(body).boxed_unsync())).await
+        self.send_on(connection, idle, request.map(RequestBody::Whole)).await
     }
 
     async fn stream(&self, mut request: Request<UploadPieces>) -> io::Result<Response<Body>> {
         let (connection, idle) = self.route(&mut request).await?;
         let watch = StreamWatch::new(self.radio.clone(), self.observer.clone());
-        let request = request.map(|pieces| watch.request_body(pieces, connection.flushed.clone()));
+        let request = request.map(|pieces| RequestBody::Chunks(watch.request_body(pieces)));
         Ok(self.send_on(connection, idle, request).await?.map(|body| watch.reply_body(body)))
     }
 
     async fn send_on(
         &self,
-        mut connection: Connection,
-        idle: Pool,
-        request: Request<UnsyncBoxBody<Bytes, Infallible>>,
+        Connection { endpoint, io, sent }: Connection,
+        idle: Arc<Pool>,
+        request: Request<RequestBody>,
     ) -> io::Result<Response<Body>> {
-        let reply = connection.sender.send_request(request).await;
-        let reply = reply.map_err(io::Error::other)?;
+        let (head, exchange) = Exchange::begin(io, request).await?.into_parts();
         if self.radio.loses_reply() {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
-        let give_back = futures::stream::once(async move {
-            if let Ok(Ok(())) = timeout(REUSE_LIMIT, connection.sender.ready()).await {
-                idle.lock().push(connection);
+        let mut open = Some(exchange);
+        let body = stream::poll_fn(move |context| {
+            let Some(exchange) = &mut open else { return Poll::Ready(None) };
+            let chunk = ready!(exchange.poll_body(context));
+            let ended = open.take_if(|exchange| chunk.is_err() || exchange.is_over());
+            if let Some(io) = ended.and_then(Exchange::into_io) {
+                idle.put(Connection { endpoint, io, sent: sent.clone() });
             }
+            Poll::Ready(Some(chunk).filter(|chunk| !chunk.as_ref().is_ok_and(Bytes::is_empty)))
         });
-        let end = give_back.filter_map(async |()| None);
-        Ok(reply.map(|body| body.into_data_stream().map_err(io::Error::other).chain(end).boxed()))
+        Ok(Response::from_parts(head, body.boxed()))
     }
 
     /// Tells the observer if a request fails.
@@ -233,16 +217,6 @@ impl std::fmt::Debug for RadioTransport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("RadioTransport").field("radio", &self.radio).finish_non_exhaustive()
     }
-}
-
-async fn start_http(
-    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> io::Result<Sender> {
-    let handshake =
-        Builder::new().read_buf_exact_size(Some(TLS_RECORD_BYTES)).handshake(TokioIo::new(stream));
-    let (sender, connection) = handshake.await.map_err(io::Error::other)?;
-    tokio::spawn(connection);
-    Ok(sender)
 }
 
 /// Reports when an upload's last byte left, whether the upload is answered, fails or is given up.

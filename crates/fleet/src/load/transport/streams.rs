@@ -1,21 +1,17 @@
 //! Timing the uploads of a stream, and losing their answers as often as other replies.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use bytes::{Bytes, BytesMut};
 use cellsync_protocol::{Deferred, Kind, open, sealed_len};
-use cellsync_sync::{Body, UploadPiece, UploadPieces};
-use futures::future::OptionFuture;
+use cellsync_sync::{Body, UploadPieces};
+use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use http::StatusCode;
-use http_body_util::StreamBody;
-use http_body_util::combinators::UnsyncBoxBody;
-use hyper::body::Frame;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::Observer;
@@ -34,24 +30,18 @@ impl StreamWatch {
         StreamWatch { radio, observer, left: Arc::default(), unsplit: BytesMut::new() }
     }
 
-    /// After each upload it waits until its socket is `flushed`, which is when the last byte has left.
-    pub fn request_body(
-        &self,
-        pieces: UploadPieces,
-        flushed: Arc<Notify>,
-    ) -> UnsyncBoxBody<Bytes, Infallible> {
-        let left = self.left.clone();
-        let send = move |piece: UploadPiece| {
-            let is_last = piece.range.end == piece.upload.len();
-            let (flush, left) = (is_last.then(|| flushed.clone().notified_owned()), left.clone());
-            let time = async move {
-                let moment = OptionFuture::from(flush).await.map(|()| Instant::now());
-                left.lock().extend(moment);
-            };
-            let frame = stream::iter([Ok(Frame::data(piece.to_wire()))]);
-            frame.chain(stream::once(time).filter_map(async |()| None))
-        };
-        UnsyncBoxBody::new(StreamBody::new(pieces.flat_map(send)))
+    /// It is asked for more once the socket has taken a piece, which is when its last byte has left.
+    pub fn request_body(&self, mut pieces: UploadPieces) -> BoxStream<'static, Bytes> {
+        let (left, mut was_last) = (self.left.clone(), false);
+        let chunks = stream::poll_fn(move |context| {
+            if std::mem::take(&mut was_last) {
+                left.lock().push_back(Instant::now());
+            }
+            let piece = ready!(pieces.poll_next_unpin(context));
+            was_last = piece.as_ref().is_some_and(|piece| piece.range.end == piece.upload.len());
+            Poll::Ready(piece.map(|piece| piece.to_wire()))
+        });
+        chunks.boxed()
     }
 
     pub fn reply_body(mut self, body: Body) -> Body {

@@ -46,6 +46,8 @@ So the tablet's own sync takes more than the whole target. Going lower needs cha
 
 The first process starts the nodes, and then copies of itself. They meet through files, since the barrier that goes through the cloud fails when that is overloaded. Five files for a client was a wrong guess: late nodes brought the mean to 4.9, so a process now has ten for each.
 
+On the same crowded machine, 2,400 clients at 64 kbps all drained after three of six nodes were lost, and the checker passed on every log and feed. A run of 40,000 clients in 300 regions of 100 vectors took 20 processes and 12 GB, and 96 s to set up. It got about eight cores, spent its 45 s on handshakes, and confirmed next to nothing. So it shows that the processes, files and ports suffice for that, and no more.
+
 ## What it found
 
 The first test hung in a real tablet's last sync. The tablet's check for conflicts lacked the field that marks a tablet as new enough, and the cloud told it to upgrade.

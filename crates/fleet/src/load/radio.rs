@@ -3,37 +3,46 @@
 //! It is as slow and as often cut as a [`crate::link::Link`], but it needs no proxy, so one machine
 //! can hold thousands. It lies below TLS, so handshakes and headers take their share of it.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Notify;
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::link::{Direction, Quality, Usage};
 
 /// How late a timer may fire without costing the link any of its rate.
-const TIMER_SLACK: Duration = Duration::from_millis(20);
+const TIMER_SLACK: Duration = Duration::from_millis(40);
 /// Small, so that a node sees a slow reader.
 const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
+/// The most that is received at a time. A node can't tell, as the socket's buffer lies between.
+const READ_BYTES: usize = 8400;
 const NEVER: Duration = Duration::from_hours(24 * 365);
+
+static OPEN_SOCKETS: AtomicU64 = AtomicU64::new(0);
+
+/// How many connections this process's light clients have.
+pub fn open_sockets() -> u64 {
+    OPEN_SOCKETS.load(Relaxed)
+}
 
 #[derive(Debug)]
 pub struct Radio {
-    /// The most that one system call sends or receives.
+    /// The most that one system call sends.
     burst_bytes: usize,
     began: Instant,
     state: Mutex<State>,
@@ -131,6 +140,7 @@ impl Radio {
             tcp = connect => tcp?,
         };
         let now = Instant::now();
+        OPEN_SOCKETS.fetch_add(1, Relaxed);
         Ok(Socket {
             tcp,
             radio: self.clone(),
@@ -138,10 +148,9 @@ impl Radio {
             cuts_before,
             round_trip,
             sent: Arc::new(Mutex::new(Sent { bytes: 0, last: now })),
-            flushed: Arc::default(),
             on_air: [(); 2].map(|()| Box::pin(sleep_until(now))),
             paid_bytes: 0,
-            received: BytesMut::new(),
+            received: Bytes::new(),
             awaits_reply: false,
         })
     }
@@ -183,14 +192,12 @@ pub struct Socket {
     cuts_before: u64,
     round_trip: Duration,
     pub sent: Arc<Mutex<Sent>>,
-    /// Wakes those who wait for it to have sent all that it was given.
-    pub flushed: Arc<Notify>,
     /// For each [`Direction`], ends when its bytes have crossed.
     on_air: [Pin<Box<Sleep>>; 2],
     /// Bytes to send whose air time is reserved.
     paid_bytes: usize,
     /// Bytes that were read and are still crossing.
-    received: BytesMut,
+    received: Bytes,
     awaits_reply: bool,
 }
 
@@ -210,6 +217,12 @@ impl Socket {
     }
 }
 
+impl Drop for Socket {
+    fn drop(&mut self) {
+        OPEN_SOCKETS.fetch_sub(1, Relaxed);
+    }
+}
+
 impl AsyncRead for Socket {
     fn poll_read(
         self: Pin<&mut Self>,
@@ -219,19 +232,17 @@ impl AsyncRead for Socket {
         let this = self.get_mut();
         this.check_link(context)?;
         let on_air = &mut this.on_air[Direction::Down as usize];
-        while this.received.is_empty() {
-            this.received = BytesMut::new();
-            ready!(this.tcp.poll_read_ready(context))?;
-            this.received.reserve(this.radio.burst_bytes);
-            // Unlike `try_read_buf`, this knows after a short read that another would find nothing.
-            match pin!(this.tcp.read_buf(&mut this.received)).poll(context)? {
-                Poll::Ready(0) => return Poll::Ready(Ok(())),
-                Poll::Ready(bytes) => {
-                    let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
-                    on_air.as_mut().reset(this.radio.reserve(bytes, Direction::Down) + delay);
-                }
-                Poll::Pending => return Poll::Pending,
+        if this.received.is_empty() {
+            this.received = Bytes::new();
+            let mut space = [MaybeUninit::uninit(); READ_BYTES];
+            let mut read = ReadBuf::uninit(&mut space);
+            ready!(Pin::new(&mut this.tcp).poll_read(context, &mut read))?;
+            if read.filled().is_empty() {
+                return Poll::Ready(Ok(()));
             }
+            this.received = Bytes::copy_from_slice(read.filled());
+            let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
+            on_air.as_mut().reset(this.radio.reserve(this.received.len(), Direction::Down) + delay);
         }
         ready!(on_air.as_mut().poll(context));
         let bytes = buffer.remaining().min(this.received.len());
@@ -247,16 +258,34 @@ impl AsyncWrite for Socket {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         this.check_link(context)?;
         let on_air = &mut this.on_air[Direction::Up as usize];
         if this.paid_bytes == 0 {
-            this.paid_bytes = bytes.len().min(this.radio.burst_bytes);
+            this.paid_bytes =
+                slices.iter().map(|it| it.len()).sum::<usize>().min(this.radio.burst_bytes);
             on_air.as_mut().reset(this.radio.reserve(this.paid_bytes, Direction::Up));
         }
         ready!(on_air.as_mut().poll(context));
-        let paid = &bytes[..bytes.len().min(this.paid_bytes)];
-        let written = ready!(Pin::new(&mut this.tcp).poll_write(context, paid))?;
+        let (mut paid, mut left) = (Vec::new(), this.paid_bytes);
+        for slice in slices {
+            let len = slice.len().min(left);
+            paid.extend((len > 0).then(|| IoSlice::new(&slice[..len])));
+            left -= len;
+        }
+        let written = ready!(Pin::new(&mut this.tcp).poll_write_vectored(context, &paid))?;
         (this.paid_bytes, this.awaits_reply) = (this.paid_bytes - written, true);
         let mut sent = this.sent.lock();
         *sent = Sent { bytes: sent.bytes + written, last: Instant::now() };
@@ -264,7 +293,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        self.flushed.notify_waiters();
         Poll::Ready(Ok(()))
     }
 
@@ -275,7 +303,7 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::*;

@@ -149,6 +149,18 @@ impl Failure {
         }
     }
 
+    /// Whether the cloud itself has taken none of the request for now, and said when to return.
+    pub fn is_appointment(&self) -> bool {
+        matches!(
+            self,
+            Failure::Status {
+                status: StatusCode::TOO_MANY_REQUESTS,
+                message: Some(_),
+                retry_after: Some(_)
+            }
+        )
+    }
+
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
             Failure::Status { retry_after, .. } => *retry_after,

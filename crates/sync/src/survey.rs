@@ -124,9 +124,9 @@ impl<T: Tablet> Syncer<T> {
                     self.take_survey(&mut lane.work, findings).await?;
                 }
                 _ => {
-                    lane.wait(self.link.ready_for_uploads()).await;
+                    self.rest_unless_for_a_seat(&mut lane).await;
                     let outcome = self.survey(&mut lane.work, budget).await;
-                    self.conclude(&mut lane, Activity::Question, &outcome);
+                    self.conclude_upload(&mut lane, Activity::Question, &outcome);
                     outcome?;
                 }
             }

@@ -142,13 +142,15 @@ pub(crate) struct Lane<W> {
 impl<W> Lane<W> {
     /// Waits for as long as the cloud has asked, and at least for `url_rest`.
     pub async fn wait(&mut self, url_rest: Duration) {
-        let (mut end, spread) = self.rest.unwrap_or((Instant::now(), Duration::ZERO));
-        if !url_rest.is_zero() {
-            end = end.max(Instant::now() + url_rest + spread);
-        }
+        let end = self.end_of_rest(url_rest);
         if end > Instant::now() {
             sleep_until(end).await;
         }
+    }
+
+    pub fn end_of_rest(&self, url_rest: Duration) -> Instant {
+        let (end, spread) = self.rest.unwrap_or((Instant::now(), Duration::ZERO));
+        if url_rest.is_zero() { end } else { end.max(Instant::now() + url_rest + spread) }
     }
 }
 

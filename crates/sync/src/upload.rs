@@ -2,14 +2,19 @@
 //!
 //! The cloud logs each write once, whatever came before it. So any write may be sent at any time, and
 //! a request that is lost, late or repeated does no harm.
+//!
+//! A busy cloud takes adds only from the devices that it has given a *seat*, and tells the others when
+//! to return. Surveys and deletes don't wait for that.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::v2::{Question, UploadHead, UploadReply, Witness, seal};
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, StreamId, WireError, routes};
-use tokio::time::Instant;
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, sleep_until};
 
 use crate::backlog::{self, Backlog};
 use crate::batch::{Batch, BatchPlan, Destination, WriteSet, question_bytes, to_announce};
@@ -20,8 +25,11 @@ use crate::link::{Purpose, Request};
 use crate::pace::Pace;
 use crate::queue::{Goal, Queue, Setbacks};
 use crate::survey::Survey;
-use crate::syncer::Activity;
+use crate::syncer::{Activity, Lane};
 use crate::{Contact, Error, Findings, Region, Statuses, Stream, Syncer, Tablet};
+
+/// How often a device that waits for a seat looks for work that needs none.
+const SEATLESS_WORK_CHECK: Duration = Duration::from_secs(1);
 
 /// What uploads remember between requests.
 #[derive(Default)]
@@ -45,6 +53,10 @@ pub struct Uploads {
     detours: usize,
     /// The survey that is under way.
     pub survey: Option<Survey>,
+    /// When adds may next be sent, if the last rest that the cloud has asked for was for a seat.
+    appointment: Option<Instant>,
+    /// Whether the last adds were refused a seat. The next then ask with one write, which wastes little.
+    lacks_seat: bool,
 }
 
 impl Uploads {
@@ -69,6 +81,10 @@ impl Uploads {
     /// The streams that the next upload announces, and whether those are all that need it.
     fn to_announce<'a>(&self, streams: &'a [Stream], budget: &Budget) -> (Vec<&'a Stream>, bool) {
         to_announce(streams, &self.announced, budget.third_up_to(self.pace.upload_bytes()))
+    }
+
+    fn asks_for_seat(&self, destination: &Destination) -> bool {
+        self.lacks_seat && destination.is_some()
     }
 
     /// Learns from a request with no frames what had arrived of the last upload.
@@ -146,15 +162,67 @@ impl<T: Tablet> Syncer<T> {
 
     /// Sees one request through: a survey, a question about the last upload, or the next writes.
     pub(crate) async fn upload(&self, goal: &Goal, budget: &Budget) -> Attempt<Uploaded> {
-        let mut lane = self.uploads.lock().await;
-        if !self.has_uploads(goal) {
+        let Some(mut lane) = self.lane_once_due(goal, budget).await else {
             return Ok(Uploaded::Nothing);
-        }
-        lane.wait(self.link.ready_for_uploads()).await;
+        };
         let (activity, outcome) = self.upload_in(&mut lane.work, goal, budget).await;
-        self.conclude(&mut lane, activity, &outcome);
+        self.conclude_upload(&mut lane, activity, &outcome);
         self.review_upload_errors();
         outcome
+    }
+
+    /// The lane, once its next request may be sent, if there is any. It is free during a wait for a seat.
+    async fn lane_once_due(
+        &self,
+        goal: &Goal,
+        budget: &Budget,
+    ) -> Option<MutexGuard<'_, Lane<Uploads>>> {
+        loop {
+            let mut lane = self.uploads.lock().await;
+            if !self.has_uploads(goal) {
+                return None;
+            }
+            lane.work.appointment.take_if(|at| *at <= Instant::now());
+            let appointment = lane.work.appointment;
+            let Some(at) = appointment.filter(|_| self.needs_seat(&lane.work, goal, budget)) else {
+                self.rest_unless_for_a_seat(&mut lane).await;
+                return Some(lane);
+            };
+            drop(lane);
+            sleep_until(at.min(Instant::now() + SEATLESS_WORK_CHECK)).await;
+        }
+    }
+
+    /// Whether the next request is for adds.
+    fn needs_seat(&self, uploads: &Uploads, goal: &Goal, budget: &Budget) -> bool {
+        let is_surveying = uploads.survey.is_some() || self.surveyed.lock().is_due();
+        let queue = self.next_queue(uploads, goal, &WriteSet::default(), budget);
+        !is_surveying
+            && uploads.backlog.is_none()
+            && queue.is_some_and(|it| it.destination().is_some())
+    }
+
+    pub(crate) async fn rest_unless_for_a_seat(&self, lane: &mut Lane<Uploads>) {
+        if lane.work.appointment.is_none() {
+            lane.wait(self.link.ready_for_uploads()).await;
+        }
+    }
+
+    /// [`Syncer::conclude`], which also notes whether a rest is only for adds.
+    pub(crate) fn conclude_upload<V>(
+        &self,
+        lane: &mut Lane<Uploads>,
+        activity: Activity,
+        outcome: &Attempt<V>,
+    ) {
+        let had_adds = matches!(activity, Activity::Upload(Some(_)));
+        self.conclude(lane, activity, outcome);
+        let rest = outcome.as_ref().err().filter(|failure| failure.retry_after().is_some());
+        if had_adds || rest.is_some() {
+            let is_for_seat = had_adds && rest.is_some_and(Failure::is_appointment);
+            lane.work.appointment =
+                is_for_seat.then(|| lane.end_of_rest(self.link.ready_for_uploads()));
+        }
     }
 
     async fn upload_in(
@@ -312,7 +380,9 @@ impl<T: Tablet> Syncer<T> {
         let was_known = uploads.unanswered.replace(unanswered).is_none();
         uploads.may_skip_asking = was_known && uploads.is_link_brief;
         uploads.setbacks.note_cut(&destination);
-        let may_stream = uploads.pace.may_stream() && !uploads.is_link_brief;
+        let may_stream = uploads.pace.may_stream()
+            && !uploads.is_link_brief
+            && !uploads.asks_for_seat(&destination);
         if batch.is_full && may_stream && backlog::fits(budget, [&batch]) {
             let backlog = self.open_backlog(uploads, destination, batch, budget);
             return self.stream_until_answer(uploads, backlog, goal, budget).await;
@@ -341,6 +411,11 @@ impl<T: Tablet> Syncer<T> {
             uploads.may_skip_asking = false;
             uploads.setbacks.note_failure(destination);
         }
+        if failure.is_appointment() {
+            // None of it was taken, and that says nothing of the link.
+            uploads.unanswered = None;
+            uploads.lacks_seat |= destination.is_some();
+        }
         if matches!(failure, Failure::Stalled) {
             uploads.unanswered.iter_mut().for_each(|upload| upload.tests_link = false);
             uploads.pace.stalled();
@@ -356,6 +431,7 @@ impl<T: Tablet> Syncer<T> {
         answer: Answer,
     ) -> Attempt<bool> {
         uploads.pace.answered(self.link.logging_time());
+        uploads.lacks_seat &= destination.is_none();
         // The cloud logs nothing that was sent under an earlier floor.
         if answer.0.standing.time_floor > uploads.time_floor {
             self.tablet.settle_frames(false);
@@ -414,6 +490,7 @@ impl<T: Tablet> Syncer<T> {
         let max_bytes = left.and_then(|left| left.try_into().ok()).unwrap_or(usize::MAX);
         let (streams, destination) = (self.tablet.streams(), queue.destination().clone());
         let (announced, _) = uploads.to_announce(&streams, budget);
+        let most_bytes = if uploads.asks_for_seat(&destination) { 1 } else { usize::MAX };
         let plan = BatchPlan {
             nonce: self.host.random(),
             can_wait: goal.can_wait,
@@ -421,8 +498,8 @@ impl<T: Tablet> Syncer<T> {
             streams: queue.0,
             announced: announced.into_iter().cloned().collect(),
             witnesses,
-            bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes),
-            frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2),
+            bytes: uploads.pace.next_upload_bytes().min(self.upload_bytes).min(most_bytes),
+            frame_bytes: uploads.pace.frame_bytes().min(max_bytes / 2).min(most_bytes),
             max_bytes,
         };
         let tablet = self.tablet.clone();

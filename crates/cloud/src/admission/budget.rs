@@ -3,31 +3,16 @@
 //! A region may take more only while it holds less than is still free. So one busy region can use
 //! half, two a third each, and there is always room for the next. What its caller holds counts against
 //! a request once more, so that no one caller takes all of a region's share, or of many regions'.
-//!
-//! A slow store makes even a queue that fits too long: devices give up before they are answered.
-//! So the limit halves while most confirmations are slow, and doubles while most are quick. A few
-//! slow ones, from one busy region or one lost node, change nothing.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
 
 use super::concurrency::Counts;
 
 /// Too little for a frame. A device that only asks how far it has got needs no room.
 const QUERY_BYTES: usize = 256;
-/// Devices wait 10 s for a confirmation.
-const SLOW: Duration = Duration::from_secs(5);
-const QUICK: Duration = Duration::from_secs(2);
-/// How long confirmations are counted before the limit is judged.
-const ROUND: Duration = Duration::from_secs(3);
-/// How fast the limit grows when they are neither, or there are none.
-const DOUBLES_IN: Duration = Duration::from_secs(20);
-/// The limit never falls under the capacity over this.
-const DEEPEST_CUT: usize = 16;
 
 pub(crate) struct Budget {
     capacity: usize,
@@ -41,9 +26,6 @@ struct Held {
     bytes: usize,
     by_region: Counts,
     by_caller: Counts,
-    /// When the limit was last set, and to what.
-    limit: Option<(Instant, usize)>,
-    round: Option<Round>,
     /// In the order of their arrival.
     waiters: Vec<Waiter>,
 }
@@ -54,14 +36,6 @@ struct Waiter {
     region: String,
     bytes: usize,
     sender: oneshot::Sender<Reservation>,
-}
-
-/// Confirmations since `began`.
-struct Round {
-    began: Instant,
-    all: u32,
-    quick: u32,
-    slow: u32,
 }
 
 /// The memory that one request holds. It is given back when this is dropped.
@@ -143,25 +117,6 @@ impl Budget {
         self.has_room(&self.held.lock(), caller, region)
     }
 
-    /// Notes how long a write waited to be confirmed.
-    pub fn confirmed_after(&self, wait: Duration) {
-        let mut held = self.held.lock();
-        let began = Instant::now();
-        let round = held.round.get_or_insert(Round { began, all: 0, quick: 0, slow: 0 });
-        round.all += 1;
-        round.quick += u32::from(wait < QUICK);
-        round.slow += u32::from(wait > SLOW);
-        let Some(round) = held.round.take_if(|round| round.began.elapsed() >= ROUND) else {
-            return;
-        };
-        let limit = match self.limit(&held) {
-            limit if 2 * round.slow > round.all => held.bytes.min(limit / 2),
-            limit if 4 * round.quick > 3 * round.all => limit.saturating_mul(2),
-            limit => limit,
-        };
-        held.limit = Some((Instant::now(), limit.max(self.capacity / DEEPEST_CUT)));
-    }
-
     /// The bytes that all requests hold now.
     pub fn held_bytes(&self) -> usize {
         self.held.lock().bytes
@@ -169,14 +124,7 @@ impl Budget {
 
     fn has_room(&self, held: &Held, caller: &str, region: &str) -> bool {
         let own = self.caller_weight * held.by_caller.get(caller) + held.by_region.get(region);
-        own + held.bytes < self.limit(held)
-    }
-
-    fn limit(&self, held: &Held) -> usize {
-        let regrown = |(at, bytes): (Instant, usize)| {
-            (bytes as f64 * at.elapsed().div_duration_f64(DOUBLES_IN).exp2()) as usize
-        };
-        held.limit.map_or(usize::MAX, regrown).min(self.capacity)
+        own + held.bytes < self.capacity
     }
 }
 
@@ -228,27 +176,5 @@ impl Drop for Reservation {
         // One that nobody takes is dropped, which needs the lock.
         drop(held);
         granted.into_iter().for_each(|(sender, reservation)| drop(sender.send(reservation)));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The limit after `seconds` in which `slow` of every ten confirmations were.
-    async fn limit_after(budget: &Budget, seconds: u32, slow: u32) -> usize {
-        for tenth in 0..10 * seconds {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-            budget.confirmed_after(if tenth % 10 < slow { 2 * SLOW } else { QUICK / 2 });
-        }
-        budget.limit(&budget.held.lock())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_general_slowness_cuts_the_limit_and_it_soon_recovers() {
-        let budget = Budget::new(1 << 30);
-        assert_eq!(limit_after(&budget, 60, 4).await, 1 << 30);
-        assert!(limit_after(&budget, 60, 9).await < 1 << 27);
-        assert_eq!(limit_after(&budget, 21, 2).await, 1 << 30);
     }
 }

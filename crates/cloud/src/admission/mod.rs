@@ -8,8 +8,7 @@
 //! | one token's downloads that are being put together | [`Turns`] | waits |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
-//! | processor time | [`LoadShedder`] | is refused |
-//! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
+//! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
 
@@ -18,8 +17,8 @@ mod concurrency;
 mod connections;
 mod download_cache;
 mod exchange;
-mod handshakes;
-mod shedder;
+mod seat_limit;
+mod seats;
 mod turns;
 
 pub(crate) use budget::{Budget, Reservation};
@@ -27,6 +26,5 @@ pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
-pub(crate) use handshakes::HandshakeQueue;
-pub(crate) use shedder::{LoadShedder, Urgency};
+pub(crate) use seats::Seats;
 pub(crate) use turns::Turns;

@@ -1,7 +1,8 @@
 //! A node that can't do a writer's work stands aside, and has no regions until it can.
 //!
 //! It judges itself, so that all nodes agree, and only against the others: when the store is slow
-//! for all, or all are overloaded, moving regions would only add to the trouble.
+//! for all, moving regions would only add to the trouble. Nor is load a reason, as that would go with
+//! the regions: it is met with [fewer seats](crate::admission::Seats).
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use super::{Cluster, Peer};
 
 /// The least time for which a node goes without regions.
 pub(super) const BEATS_AWAY: u32 = 20;
-/// A node is starved if its tasks mostly run this late, or if it sheds load.
+/// A node is starved if its tasks mostly run this late.
 const STARVED: Duration = Duration::from_millis(200);
 /// The lateness of a node that has time to spare.
 const PROMPT: Duration = Duration::from_millis(40);
@@ -41,10 +42,10 @@ const TRIALS_IN_DOUBT: u32 = 3;
 #[serde(default)]
 pub(super) struct Condition {
     pub stands_aside: bool,
-    /// It has processor time to spare, and room on its link.
+    /// It has processor time and seats to spare.
     is_prompt: bool,
-    pub is_starved: bool,
-    is_link_full: bool,
+    is_starved: bool,
+    pub lacks_seats: bool,
     /// Some of its own calls of the store have gone wrong.
     has_trouble: bool,
     /// The size of a trial that it has just made, if the store was quick about it.
@@ -53,7 +54,7 @@ pub(super) struct Condition {
 
 impl Condition {
     fn is_overloaded(&self) -> bool {
-        self.is_starved || self.is_link_full
+        self.is_starved || self.lacks_seats
     }
 }
 
@@ -64,9 +65,8 @@ pub(super) struct Fitness {
     aside_for: Option<&'static str>,
     absence: Absence,
     lateness: VecDeque<Duration>,
+    /// Since when it has been starved with no seats to take back.
     starved_since: Option<Instant>,
-    /// Until when it counts as starved, whatever its samples say.
-    overloaded_until: Option<Instant>,
     /// When it last stood aside.
     left: Option<Instant>,
     /// The size of the last trial, unless that was quick enough.
@@ -87,10 +87,6 @@ impl Fitness {
         samples.sort();
         samples.into_iter().rev().nth(SAMPLES / 2).unwrap_or_default()
     }
-
-    fn is_starved(&self) -> bool {
-        self.lateness() >= STARVED || self.overloaded_until.is_some_and(|end| Instant::now() < end)
-    }
 }
 
 impl Cluster {
@@ -103,23 +99,15 @@ impl Cluster {
         self.fitness.lock().aside_for
     }
 
-    /// Notes that this node is short of processor time, as when it turns a device away.
-    pub fn note_overload(&self) {
-        self.fitness.lock().overloaded_until = Some(Instant::now() + self.beats(BEATS_TO_NOTICE));
-    }
-
     /// Whether at least half of the other nodes say that they could take more work.
     pub fn others_have_time(&self) -> bool {
         let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
         2 * self.heirs().iter().filter(|(_, said)| said.is_prompt).count() >= alive.max(1)
     }
 
-    /// Notes a measure that has no gaps. One sample for each beat misses pauses that keep in step.
-    pub fn note_mean_lateness(&self, mean: Duration) {
-        self.congestion.lock().pauses.note_running();
-        if mean >= STARVED {
-            self.note_overload();
-        }
+    /// One sample for each beat misses pauses that keep in step, which the mean shows.
+    fn is_starved(&self, fitness: &Fitness) -> bool {
+        fitness.lateness().max(self.seats.lateness()) >= STARVED
     }
 
     /// Stands aside and comes back, as this node's condition calls for. It never returns.
@@ -128,13 +116,13 @@ impl Cluster {
     }
 
     pub(super) fn condition(&self) -> Condition {
-        let (is_link_full, fitness) = (self.is_link_full(), self.fitness.lock());
+        let (lacks_seats, fitness) = (self.seats.are_short(), self.fitness.lock());
         let quick = fitness.quick.filter(|(_, until)| Instant::now() < *until);
         Condition {
             stands_aside: fitness.aside_for.is_some(),
-            is_prompt: fitness.lateness() <= PROMPT && !fitness.is_starved() && !is_link_full,
-            is_starved: fitness.is_starved(),
-            is_link_full,
+            is_prompt: fitness.lateness() <= PROMPT && !self.seats.are_tasks_late() && !lacks_seats,
+            is_starved: self.is_starved(&fitness),
+            lacks_seats,
             has_trouble: self.store.trouble().is_some() || fitness.failed_bytes.is_some(),
             quick_bytes: quick.map(|(bytes, _)| bytes),
         }
@@ -164,7 +152,8 @@ impl Cluster {
     /// writer that keeps it waiting.
     pub(super) fn has_been_well_for(&self, time: Duration) -> bool {
         let fitness = self.fitness.lock();
-        !fitness.is_starved()
+        !self.is_starved(&fitness)
+            && !self.seats.are_short()
             && fitness.store_stalled.is_none_or(|stalled| stalled.elapsed() >= time)
             && !self.store.is_stalled(self.beats(1))
     }
@@ -178,7 +167,7 @@ impl Cluster {
                 let mut fitness = self.fitness.lock();
                 fitness.lateness.push_front(lateness);
                 fitness.lateness.truncate(SAMPLES);
-                let is_starved = fitness.is_starved();
+                let is_starved = self.is_starved(&fitness) && !self.seats.can_be_cut();
                 fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(began));
                 if self.store.is_stalled(self.beats(1)) {
                     fitness.store_stalled = Some(Instant::now());
@@ -201,8 +190,11 @@ impl Cluster {
                 let mut fitness = self.fitness.lock();
                 (fitness.failed_bytes, fitness.asked_bytes.take())
             };
-            // A trial would only burden a store that is slow for all.
-            let is_worth_it = |&bytes: &u64| self.stands_aside() || self.is_quick_elsewhere(bytes);
+            // A trial would only burden a store that is slow for all, or a link that is full.
+            let is_worth_it = |&bytes: &u64| {
+                self.stands_aside()
+                    || (self.is_quick_elsewhere(bytes) && !self.seats.may_fill_link())
+            };
             let failed = failed.filter(|_| self.stands_aside());
             let own = self.store.trouble().max(failed).filter(is_worth_it);
             let Some(bytes) = own.max(asked) else {
@@ -230,7 +222,7 @@ impl Cluster {
             let has_failed_alone =
                 took.is_none() && was_witnessed && self.is_quick_elsewhere(bytes);
             failures = if has_failed_alone { failures + 1 } else { 0 };
-            if failures >= FAILURES_TO_LEAVE {
+            if failures >= FAILURES_TO_LEAVE && !self.seats.may_fill_link() {
                 self.stand_aside("its calls of the store fail or hang, and another node's don't");
             } else if took.is_none() && own.is_none() {
                 sleep(self.beats(BEATS_AWAY)).await;
@@ -244,7 +236,7 @@ impl Cluster {
         let (starved_since, is_mended) = {
             let fitness = self.fitness.lock();
             // A long absence must not leave this node idle beside others that are overloaded.
-            let is_needed = !fitness.is_starved()
+            let is_needed = !self.is_starved(&fitness)
                 && 2 * heirs.iter().filter(|(_, said)| said.is_overloaded()).count() > heirs.len()
                 && fitness.left.is_some_and(|left| left.elapsed() >= self.beats(BEATS_AWAY));
             let is_mended =

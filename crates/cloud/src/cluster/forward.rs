@@ -3,8 +3,8 @@
 //! A short deadline can't tell a dead writer from a busy one, and giving up on a busy one starts a
 //! race that makes it busier. So a request waits while the writer is [fit](super::fitness) and
 //! [has it in hand](super::relays), up to a long deadline. A node that is itself in trouble would do
-//! no better, and leaves it to the deadlines of the writer's own calls. A node whose
-//! [link is full](super::congestion) blames no writer for a silence before the long deadline.
+//! no better, and leaves it to the deadlines of the writer's own calls. A node that is overloaded, or
+//! whose requests reach few others, blames no writer for a silence before the long deadline.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -32,6 +32,8 @@ pub(super) const BEATS_OF_SILENCE: u32 = 7;
 const BEATS_TO_LOSS: u32 = 5;
 /// A request waits this long even so, as the silence may have been this node's own.
 const LEAST_BEATS_TO_WAIT: u32 = 2;
+/// A request counts as held up once it has been on its way for this long.
+const BEATS_TO_ARRIVE: u32 = 2;
 /// How long a writer may have a request in hand, unless that is a job.
 const BEATS_TO_WORK: u32 = 30;
 /// About what a slot takes beyond its request's bytes. A trial that left it out would be too easy.
@@ -197,19 +199,22 @@ impl Cluster {
         let (asked, sending) = (Instant::now(), usual_time(bytes as u64));
         let patience = self.beats(BEATS_TO_WORK) + sending;
         // A writer that has died is still left soon, as its heartbeat in the store stops.
-        let allowed = |beats| self.beats(if self.is_link_full() { BEATS_TO_WORK } else { beats });
+        let has_lasted = |silence: Duration, beats| {
+            silence >= self.beats(beats)
+                && (silence >= self.beats(BEATS_TO_WORK) || !self.is_held_up_itself())
+        };
         let slot_bytes = bytes as u64 + ENTRY_BYTES;
         loop {
             if !peer.takes_requests() {
                 return Fault::Withdrawn;
             }
             let silence = peer.liveness.lock().answered.elapsed();
-            if silence >= allowed(BEATS_TO_LOSS)
+            if has_lasted(silence, BEATS_TO_LOSS)
                 && asked.elapsed() >= self.beats(LEAST_BEATS_TO_WAIT)
             {
                 return Fault::Gone;
             }
-            if waiting.time_missing() >= allowed(BEATS_OF_SILENCE) + sending
+            if has_lasted(waiting.time_missing().saturating_sub(sending), BEATS_OF_SILENCE)
                 && self.has_been_well_for(Duration::ZERO)
             {
                 return Fault::Stuck;
@@ -225,6 +230,16 @@ impl Cluster {
             }
             sleep(self.beats(1) / 2).await;
         }
+    }
+
+    /// Whether this node is overloaded, or most others answer its pings and lack its requests.
+    fn is_held_up_itself(&self) -> bool {
+        let alive = Vec::from_iter(self.peers().into_iter().filter(|peer| peer.is_alive()));
+        let lacking = alive.iter().filter(|peer| {
+            let heard = peer.liveness.lock().said.map(|(_, at)| at);
+            self.is_recent(heard) && peer.relays.longest_missing() >= self.beats(BEATS_TO_ARRIVE)
+        });
+        self.seats.are_short() || lacking.count() > (alive.len() / 2).max(1)
     }
 
     fn give_up(&self, peer: &Peer, fault: Fault) {

@@ -30,10 +30,6 @@ const DETAILS: &str = "cellsync-ping";
 const BEATS_TO_DOUBT: u32 = 2;
 /// With no doubt, a node still beats in the store this often.
 const BEATS_BETWEEN_IDLE_WRITES: u32 = 240;
-/// A relayed request counts as delayed once it has been on its way for this long.
-const BEATS_TO_ARRIVE: u32 = 2;
-/// How long a delayed message speaks for a full link.
-const BEATS_OF_CONGESTION: u32 = 10;
 
 /// What a ping says and asks.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,8 +51,6 @@ struct Report {
     condition: Condition,
     /// Those of the question's relayed requests that the node works on.
     in_hand: Vec<u64>,
-    /// How long the node has just been paused, which may have kept the ping waiting.
-    paused_ms: u64,
     store_ms: u64,
 }
 
@@ -85,21 +79,7 @@ impl Peer {
 impl Cluster {
     /// Pings the other nodes, and compares this one with them. It never returns.
     pub async fn keep_pinging(&self) {
-        tokio::join!(biased; self.ping_each_beat(), self.keep_fit(), self.ping_store_in_doubt());
-    }
-
-    /// Asks the store whose link is full, while messages to the only other node are delayed.
-    async fn ping_store_in_doubt(&self) {
-        loop {
-            sleep(self.beats(1)).await;
-            let has_delays = self.congestion.lock().has_delays_to_nodes();
-            if has_delays && self.nodes_up() == 2 {
-                let asked = Instant::now();
-                if self.store.written_ms(&self.path).await.is_ok() {
-                    self.congestion.lock().note_store_read(asked.elapsed());
-                }
-            }
-        }
+        tokio::join!(biased; self.ping_each_beat(), self.keep_fit());
     }
 
     /// No silent node holds up the pings of the rest.
@@ -112,8 +92,6 @@ impl Cluster {
                 biased;
                 Some(()) = pings.next() => {}
                 _ = beats.tick() => {
-                    let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
-                    self.congestion.lock().judge(alive, self.beats(BEATS_OF_CONGESTION));
                     pings.extend(self.peers().into_iter().filter(|peer| peer.needs_pings()).map(ping));
                 }
             }
@@ -167,11 +145,7 @@ impl Cluster {
         }
         relays.retain(|number| self.in_hand.lock().contains_key(number));
         let (condition, store_ms) = (self.condition(), self.context.steady_unix_ms());
-        let paused_ms = self.congestion.lock().pauses.within(self.beats(1)).as_millis() as u64;
-        (
-            status,
-            [(DETAILS, to_header(&Report { condition, in_hand: relays, paused_ms, store_ms }))],
-        )
+        (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
     }
 
     fn knows_sender(&self, headers: &HeaderMap) -> bool {
@@ -195,24 +169,13 @@ impl Cluster {
                 .header(SENDER, &self.info.url)
                 .body(Bytes::new())
                 .expect("a URL is fit for a header");
-            let asked = Instant::now();
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
-            if let Some(Report { condition, in_hand, paused_ms, store_ms }) = report {
+            if let Some(Report { condition, in_hand, store_ms }) = report {
                 self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
-                let took = asked.elapsed();
-                let paused =
-                    Duration::from_millis(paused_ms) + self.congestion.lock().pauses.within(took);
-                let is_late = peer.liveness.lock().round_trip.is_exceeded_by(took, paused);
-                let is_delayed = is_late
-                    || peer.relays.longest_missing(&question.relays)
-                        >= paused + self.beats(BEATS_TO_ARRIVE);
-                if is_delayed && !condition.is_starved && !self.condition().is_starved {
-                    self.congestion.lock().note_delay(peer.info.key);
-                }
             }
             let (status, mut liveness) =
                 (answer.map(|answer| answer.status()), peer.liveness.lock());

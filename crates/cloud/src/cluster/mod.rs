@@ -9,7 +9,6 @@
 //! own successful beats.
 
 mod absence;
-mod congestion;
 mod crowds;
 mod fitness;
 mod forward;
@@ -29,7 +28,6 @@ use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
 use cellsync_store::log::Coalesced;
 use cellsync_store::{Format, Store, date_ms};
-use congestion::{Congestion, UsualRoundTrip};
 pub(crate) use crowds::Crowds;
 use fitness::{Condition, Fitness};
 pub(crate) use forward::{Forwarded, PEER_KEY};
@@ -44,6 +42,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::admission::Seats;
 use crate::{Error, Result};
 
 const FOLDER: &str = "nodes";
@@ -92,7 +91,6 @@ struct Liveness {
     steady: Option<Instant>,
     /// When it last answered anything that this node asked.
     answered: Instant,
-    round_trip: UsualRoundTrip,
     /// It was seen to beat. One that came with a copy of some other cluster's store never does.
     proven: bool,
     /// It has answered a ping of this node's.
@@ -124,6 +122,10 @@ impl Peer {
         self.liveness.lock().said.is_some_and(|(condition, _)| condition.stands_aside)
     }
 
+    fn lacks_seats(&self) -> bool {
+        self.liveness.lock().said.is_some_and(|(condition, _)| condition.lacks_seats)
+    }
+
     fn passes_this_over(&self) -> bool {
         self.liveness.lock().passes_this_over
     }
@@ -152,7 +154,7 @@ pub(crate) struct Cluster {
     /// When this node started, or last had a reason to doubt which nodes are alive.
     doubted: Mutex<Instant>,
     fitness: Mutex<Fitness>,
-    congestion: Mutex<Congestion>,
+    seats: Arc<Seats>,
     /// The number of the next request that this node relays. Each run starts at its own.
     next_relay: AtomicU64,
     /// How many copies of each relayed request this node works on.
@@ -160,7 +162,7 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(context: Arc<Context>, transport: Arc<dyn Peers>) -> Cluster {
+    pub fn new(context: Arc<Context>, transport: Arc<dyn Peers>, seats: Arc<Seats>) -> Cluster {
         let (url, key) = (context.name.clone(), Digest(context.host.random()));
         let info = NodeInfo { url, build: env!("CARGO_PKG_VERSION").into(), key };
         let path = Path::from_iter([FOLDER, &Digest(context.host.random()).to_string()]);
@@ -177,7 +179,7 @@ impl Cluster {
             has_left: AtomicBool::default(),
             doubted: Mutex::new(Instant::now()),
             fitness: Mutex::default(),
-            congestion: Mutex::default(),
+            seats,
             in_hand: Mutex::default(),
         }
     }
@@ -198,11 +200,6 @@ impl Cluster {
         is_calm && self.is_recent(*self.watched.lock()) && self.writer(region).is_none()
     }
 
-    /// Whether this node's own link is [full](congestion).
-    pub fn is_link_full(&self) -> bool {
-        self.congestion.lock().is_link_full
-    }
-
     /// Whether this node is shutting down.
     pub fn has_left(&self) -> bool {
         self.has_left.load(Relaxed)
@@ -211,6 +208,13 @@ impl Cluster {
     /// The URL of the node that should write `region`.
     pub fn writer_url(&self, region: &str) -> String {
         self.writer(region).map_or_else(|| self.info.url.clone(), |peer| peer.info.url.clone())
+    }
+
+    /// The URL that `device` should upload to. Ranking the nodes by its name spreads devices evenly,
+    /// however uneven their regions are. But one that has a seat here is not sent to wait for another.
+    pub fn upload_url(&self, device: &str) -> String {
+        let home = self.writer(device).filter(|peer| self.stands_aside() || !peer.lacks_seats());
+        home.map_or_else(|| self.info.url.clone(), |peer| peer.info.url.clone())
     }
 
     /// Every node that has beaten lately, by URL, and whether it still does.
@@ -234,9 +238,7 @@ impl Cluster {
             let (info, change) = (self.info.clone(), self.context.host.random());
             let heartbeat =
                 Heartbeat { info, change, format: Format::NEWEST as u8, spares_restores: true };
-            let began = Instant::now();
             self.store.put_value(&self.path, &heartbeat).await?;
-            self.congestion.lock().store_round_trip.learn(began.elapsed());
             self.read_heartbeats(1).await
         };
         let patience = self.beats(2 * BEATS_TO_DEATH);
@@ -289,7 +291,6 @@ impl Cluster {
                 missed_beats: 0,
                 steady: None,
                 answered: now,
-                round_trip: UsualRoundTrip::default(),
                 proven,
                 has_had_ping: false,
                 ping_failure: None,

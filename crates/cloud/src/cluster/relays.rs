@@ -96,15 +96,9 @@ impl Relays {
         due.into_iter().take(MOST_ASKED).map(|(.., number)| number).collect()
     }
 
-    /// The longest [`Waiting::time_missing`] of the requests that a ping has `asked` after.
-    pub fn longest_missing(&self, asked: &[u64]) -> Duration {
-        let relays = self.0.lock();
-        asked
-            .iter()
-            .filter_map(|number| relays.get(number))
-            .map(Relay::time_missing)
-            .max()
-            .unwrap_or_default()
+    /// The longest [`Waiting::time_missing`] of them all.
+    pub fn longest_missing(&self) -> Duration {
+        self.0.lock().values().map(Relay::time_missing).max().unwrap_or_default()
     }
 
     /// Notes a ping's answer.

@@ -22,6 +22,7 @@ mod relay;
 mod replies;
 mod routes;
 mod search;
+mod seats;
 mod standing;
 mod streams;
 mod sync;
@@ -32,7 +33,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::HttpBody;
 use axum::extract::{FromRequestParts, MatchedPath, RawPathParams, Request, State};
 use axum::http::header::CONNECTION;
 use axum::http::request::Parts;
@@ -46,14 +46,12 @@ use cellsync_store::context::stopped;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::admission::{Exchange, Urgency};
+use crate::admission::Exchange;
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
 use crate::{Error, Node};
 
 const DEFAULT_PAGE: usize = 1000;
-/// More than a usual survey, which begins a sync, and less than a frame with a usual capture.
-const SURVEY_BYTES: u64 = 1024;
 /// A store that has answered nothing for this long counts as lost.
 const STORE_STALL: Duration = Duration::from_secs(2);
 
@@ -89,12 +87,8 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
     let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
     let started = Instant::now();
     let answer = async {
-        let mut refusal = turned_away(&cloud, &request);
         let is_sync = request.uri().path().starts_with("/sync/");
-        if refusal.is_none() && is_sync {
-            refusal = check_restored(&cloud).await.err();
-        }
-        if let Some(error) = refusal {
+        if is_sync && let Err(error) = check_restored(&cloud).await {
             return refuse(request, error).await;
         }
         let is_read = request.method().is_safe() || is_query(&route);
@@ -126,39 +120,6 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
         response.headers_mut().insert(PEER_KEY, key);
     }
     response
-}
-
-/// The refusal of a device's request for which the node has no time.
-fn turned_away(cloud: &Cloud, request: &Request) -> Option<ApiError> {
-    let kind = request.uri().path().strip_prefix("/sync/")?.rsplit('/').next()?;
-    let is_query = request.body().size_hint().upper().is_some_and(|bytes| bytes <= SURVEY_BYTES);
-    let is_new = kind == "poll" || (kind == "upload" && is_query);
-    shed(cloud, if is_new { Urgency::New } else { Urgency::UnderWay }).err()
-}
-
-/// Fails if the node has no time for work of this `urgency`.
-fn shed(cloud: &Cloud, urgency: Urgency) -> Answer<()> {
-    let Some(wait_s) = cloud.shedder.turns_away(urgency, cloud.devices_at_work()) else {
-        return Ok(());
-    };
-    // A node that stood aside for its full link would send all of its devices to fill the others'.
-    if !cloud.cluster.is_link_full() {
-        cloud.cluster.note_overload();
-    }
-    // The other nodes have time, and the device asks one of them next.
-    let wait_s = if cloud.cluster.stands_aside() { 1 } else { wait_s };
-    Err(ApiError::overloaded("this node has all the work that it can do").retry_after(wait_s))
-}
-
-impl Cloud {
-    fn devices_at_work(&self) -> usize {
-        self.uploads.callers() + self.requests.callers()
-    }
-
-    /// Whether a late reply is no sign of a lost node just now, and no other node would be quicker.
-    pub(crate) fn is_busy(&self) -> bool {
-        self.shedder.is_busy(|| self.devices_at_work()) && !self.cluster.others_have_time()
-    }
 }
 
 /// Refuses a copy's requests. For a device it comes before the check of its token, as a backup would

@@ -138,6 +138,9 @@ pub(super) async fn metrics(
     }
     let metrics = &cloud.context.metrics;
     metrics.write_buffer_bytes.set(cloud.budget.held_bytes() as i64);
+    let (seated, waiting) = cloud.seats.counts();
+    metrics.seated_devices.set(seated as i64);
+    metrics.waiting_devices.set(waiting as i64);
     metrics.download_buffer_bytes.set(cloud.download_cache.budget.held_bytes() as i64);
     metrics.heap_bytes.set(cellsync_host::heap_bytes().unwrap_or(0) as i64);
     metrics.nodes_up.set(cloud.cluster.nodes_up() as i64);

@@ -34,7 +34,7 @@ use super::auth::{Access, Need, token_revoked};
 use super::defer::BodyEnd;
 use super::relay::admit;
 use super::sync::reply;
-use super::{Answer, RegionName, Shared, refuse, too_old};
+use super::{Answer, RegionName, Shared, refuse, seats, too_old};
 use crate::admission::{Exchange, Permit, Reservation};
 use crate::node::Cloud;
 
@@ -138,9 +138,8 @@ impl Uploader {
         Ok((logging_ms, self.upload_to(), reply(v2::seal(&answer))).into_response())
     }
 
-    /// Ranking the nodes by the device's name spreads devices evenly, however uneven their regions are.
     fn upload_to(&self) -> [(&'static str, String); 1] {
-        [(routes::UPLOAD_TO_HEADER, self.cloud.cluster.writer_url(&self.device))]
+        [(routes::UPLOAD_TO_HEADER, self.cloud.cluster.upload_url(&self.device))]
     }
 
     /// The reply, and when the last of the body was read.
@@ -174,12 +173,15 @@ impl Uploader {
             };
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
                 turn.wait().await?;
-                let (began, has_frames) = (Instant::now(), !frames.is_empty());
+                let admitted =
+                    seats::admit(&self.cloud, &self.device, &self.parts.headers, &frames);
+                let admitted = match admitted {
+                    Ok(admitted) => admitted,
+                    Err(refusal) => break logged.ok_or(refusal),
+                };
+                let began = Instant::now();
                 let answer = self.log(head, frames, weight).await;
-                // A query or a refusal is quick however slow the store is.
-                if has_frames && (answer.is_ok() || began.elapsed() > OVERLOADED) {
-                    self.cloud.budget.confirmed_after(began.elapsed());
-                }
+                admitted.end(answer.is_ok());
                 match answer {
                     Ok(answer) if answer.refused.is_some() || began.elapsed() > OVERLOADED => {
                         break Ok(answer);

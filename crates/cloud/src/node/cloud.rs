@@ -21,7 +21,7 @@ use super::closure::Closure;
 use super::health::HealthRecords;
 use super::reachability::Reachability;
 use super::restore::AwaitedRestore;
-use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, LoadShedder, Turns};
+use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, Seats, Turns};
 use crate::audit::AuditLog;
 use crate::cluster::{Cluster, Crowds};
 use crate::control::{Control, Edit};
@@ -51,7 +51,7 @@ pub(crate) struct Cloud {
     /// Exports and bundles.
     pub streams: ConcurrencyLimit,
     pub device_rates: DeviceRateLimiter,
-    pub shedder: LoadShedder,
+    pub seats: Arc<Seats>,
     pub reachability: Reachability,
     pub health: HealthRecords,
     pub awaited_restore: AwaitedRestore,
@@ -69,10 +69,11 @@ pub(crate) struct Cloud {
 
 impl Cloud {
     pub fn new(context: Arc<Context>, cache: PathBuf, key: &Key, peers: Arc<dyn Peers>) -> Cloud {
+        let seats = Arc::<Seats>::default();
         Cloud {
             control: Log::new(context.clone(), Path::from("control")),
             audit: AuditLog::new(context.clone()),
-            cluster: Cluster::new(context.clone(), peers),
+            cluster: Cluster::new(context.clone(), peers, seats.clone()),
             crowds: Crowds::new(context.tuning.crowded_region_devices),
             budget: Budget::new(context.tuning.write_buffer_bytes),
             work: Budget::new(bounds::WORK),
@@ -84,7 +85,7 @@ impl Cloud {
             uploads: ConcurrencyLimit::default(),
             held_polls: ConcurrencyLimit::default(),
             streams: ConcurrencyLimit::default(),
-            shedder: LoadShedder::default(),
+            seats,
             device_rates: DeviceRateLimiter::default(),
             reachability: Reachability::default(),
             health: HealthRecords::new(context.clone()),

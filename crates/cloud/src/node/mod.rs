@@ -118,12 +118,7 @@ impl Node {
 
     /// Watches for a shortage of processor time, which a virtual clock never shows.
     pub async fn watch_load(self) {
-        let Cloud { shedder, cluster, uploads, .. } = &*self.cloud;
-        let compare_notes = |mean_lateness| {
-            cluster.note_mean_lateness(mean_lateness);
-            shedder.note_link(cluster.is_link_full(), uploads.callers());
-        };
-        shedder.watch(compare_notes).await;
+        self.cloud.seats.watch_lateness().await;
     }
 
     /// Hands this node's regions to the others. Drop [`Node::background`] first.

@@ -18,7 +18,7 @@ use crate::rig::*;
 const SLOTS: &str = "regions/north/slots";
 
 /// Three nodes, with the writer of `north` first. That region has one record.
-async fn writer_first(cluster: &Cluster) -> [Member; 3] {
+pub(crate) async fn writer_first(cluster: &Cluster) -> [Member; 3] {
     let mut nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
     nodes[0].upsert("north", &["first"]).await;
     let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;

@@ -2,6 +2,7 @@
 
 mod one_client;
 mod reservations;
+mod seats;
 
 use std::cell::Cell;
 

@@ -59,6 +59,8 @@ metrics! {
     repaired_blobs: Counter = Counter::default(), "Damaged or missing blobs that this node made again";
     lost_blobs: Gauge = Gauge::default(), "Damaged or missing blobs that this node couldn't make again";
     write_buffer_bytes: Gauge = Gauge::default(), "Memory held by writes under way";
+    seated_devices: Gauge = Gauge::default(), "Devices that may upload captures to this node now";
+    waiting_devices: Gauge = Gauge::default(), "Devices that wait for a seat at this node";
     download_buffer_bytes: Gauge = Gauge::default(), "Memory held by devices' downloads under way";
     heap_bytes: Gauge = Gauge::default(), "The process's anonymous resident memory, on Linux";
     cpu_seconds_total: Gauge<f64, AtomicU64> = Gauge::default(), "Processor time that the process has used";

@@ -104,6 +104,6 @@ async fn pings_that_paused_nodes_answer_late_are_no_sign_of_a_full_link() {
         others.iter().for_each(|node| _ = node.deaf.send_replace(false));
         pause.send_replace(Duration::ZERO);
         sleep(730 * MILLI).await;
-        assert_eq!(tablet.send(writer, Tablet::body(&[1], &[])).await.status(), 200);
+        tablet.capture(writer, 1).await;
     }
 }

@@ -285,36 +285,6 @@ async fn the_last_node_never_stands_aside() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_turns_devices_away_loses_its_regions_to_nodes_with_time() {
-    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
-    let [writer, one, _] = &nodes;
-    let tablet = Tablet::enroll(one, "t", "north").await;
-    crowd_with_uploads(writer).await;
-    // Late enough to shed load, and not so late as to be starved.
-    let pause = watch::channel(Duration::from_millis(150)).1;
-    tokio::spawn(with_pauses(writer.node.clone().watch_load(), pause));
-    let query = async || tablet.send(one, Tablet::body(&[1], &[])).await.status();
-    within(10, async {
-        while query().await != 429 {
-            sleep(seconds(1) / 10).await;
-        }
-    })
-    .await;
-    within(8, async {
-        while query().await != 200 {
-            sleep(seconds(1) / 10).await;
-        }
-    })
-    .await;
-    let (status, answer) = writer.ask("GET /healthz", serde_json::Value::Null).await;
-    let reason = "this node stands aside: it is far slower than the others";
-    assert_eq!((status, answer["error"]["message"].as_str()), (503, Some(reason)));
-    // Its own devices are not told to wait for it.
-    let refusals = join_all((0..500).map(|_| tablet.send(writer, Tablet::body(&[1], &[])))).await;
-    assert!(refusals.iter().all(|refusal| refusal.headers()["retry-after"] == "1"));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_node_that_has_time_cuts_a_long_absence_short_once_the_others_have_none() {
     let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
     let pause = Duration::from_millis(300);

@@ -155,3 +155,35 @@ async fn a_sync_with_a_snapshot_from_before_a_move_soon_ends_with_the_fork() {
     assert!(matches!(error, cellsync::Error::Forked(_)), "{error}");
     assert!(tablet.link.requests.lock().len() - before < 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_that_waits_for_a_seat_keeps_its_appointments_and_sends_its_deletes_meanwhile() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    tablet.add(100..400);
+    let refused = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let noted = refused.clone();
+    tablet.link.intercept(move |request| {
+        // One capture is longer than any of these deletes' requests.
+        if !carries_writes(request) || request.body().len() < 1000 {
+            return Delivery::Passes;
+        }
+        noted.lock().push(request.body().len());
+        let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
+        Delivery::Answered(reply(429, &[("retry-after", "60")], body))
+    });
+    tablet.run_in_background();
+    sleep(15 * SECOND).await;
+    tablet.engine.delete(&["t/99"]).unwrap();
+    sleep(15 * SECOND).await;
+    assert_eq!((tablet.engine.status().pending, refused.lock().len()), (300, 1));
+
+    sleep(5 * MINUTE).await;
+    let later = refused.lock()[1..].to_vec();
+    assert!((3..=5).contains(&later.len()) && later.iter().all(|&bytes| bytes < 2500), "{later:?}");
+    tablet.link.heal();
+    sleep(90 * SECOND).await;
+    assert_eq!(tablet.engine.status().pending, 0);
+}

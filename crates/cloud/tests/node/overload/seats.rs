@@ -1,0 +1,122 @@
+//! More tablets with captures than a node's link or its store can carry.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use axum::http::Response;
+use bytes::Bytes;
+use cellsync_cloud::Tuning;
+use cellsync_protocol::routes::UPLOAD_TO_HEADER;
+use cellsync_protocol::v2::Poll;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::rig::*;
+
+const CROWD: usize = 150;
+/// How long 500 bytes take on a link that carries under half of the crowd.
+const FULL_LINK: Duration = Duration::from_millis(7);
+
+async fn capture(tablet: &Tablet, node: &Member, seq: u64) -> Response<Bytes> {
+    let writes = [add_with(&seq.to_string(), &format!("{:?}", "p".repeat(900)))];
+    tablet.send(node, Tablet::body(&[1], &[Tablet::frame((1, seq), None, &writes)])).await
+}
+
+/// Runs `watch` while a crowd uploads 1 KB a second each to `node`, and keeps its appointments.
+/// It gives how many captures of each tablet were confirmed.
+async fn beside_a_crowd(node: &Member, watch: impl Future<Output = ()>) -> Vec<u64> {
+    let mut crowd = Vec::new();
+    for n in 0..CROWD {
+        crowd.push((Tablet::enroll(node, &format!("t{n}"), "north").await, Cell::new(0)));
+    }
+    node.hold("north").await;
+    *node.link.wire.lock().await = FULL_LINK;
+    let drain = async |(tablet, confirmed): &(Tablet, Cell<u64>)| loop {
+        let began = Instant::now();
+        let answer = capture(tablet, node, confirmed.get() + 1).await;
+        confirmed.update(|count| count + u64::from(answer.status() == 200));
+        match answer.headers().get("retry-after") {
+            Some(wait_s) => wait(wait_s.to_str().unwrap().parse().unwrap()).await,
+            None => sleep(seconds(1).saturating_sub(began.elapsed())).await,
+        }
+    };
+    tokio::select! {
+        biased;
+        () = watch => {}
+        _ = join_all(crowd.iter().map(drain)) => {}
+    }
+    crowd.iter().map(|(_, confirmed)| confirmed.get()).collect()
+}
+
+/// Enrols tablets, of which at least one is soon refused.
+async fn latecomers(node: &Member) -> Vec<Tablet> {
+    let enroll = async |n| Tablet::enroll(node, &format!("late{n}"), "north").await;
+    join_all((0..40).map(enroll)).await
+}
+
+async fn one_refused<'a>(tablets: &'a [Tablet], node: &Member) -> &'a Tablet {
+    let answers = join_all(tablets.iter().map(|tablet| capture(tablet, node, 1))).await;
+    let refused = answers.iter().position(|answer| answer.status() == 429);
+    let refused = refused.expect("it lets every drain in");
+    assert!(answers[refused].headers().contains_key("retry-after"));
+    &tablets[refused]
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_drains_wait_while_uploads_fill_a_lone_nodes_link() {
+    let node = Cluster::lone().await;
+    let late = latecomers(&node).await;
+    let watch = async {
+        wait(40).await;
+        one_refused(&late, &node).await;
+        *node.link.wire.lock().await = Duration::ZERO;
+        wait(70).await;
+        join_all(late.iter().map(|tablet| tablet.capture(&node, 2))).await;
+    };
+    beside_a_crowd(&node, watch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tablet_with_no_seat_still_polls_surveys_and_deletes() {
+    let node = Cluster::lone().await;
+    let late = latecomers(&node).await;
+    let watch = async {
+        wait(40).await;
+        let tablet = one_refused(&late, &node).await;
+        tablet.poll(&node, &Poll::default()).await.unwrap();
+        tablet.upload(&node, &[1], &[]).await;
+        let deletes = Tablet::frame((2, 1), None, &vec![delete("gone"); 60]);
+        assert_eq!(tablet.upload(&node, &[2], &[deletes]).await.marks, [60]);
+    };
+    beside_a_crowd(&node, watch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_tablets_of_an_overloaded_node_take_turns() {
+    let confirmed = beside_a_crowd(&Cluster::lone().await, wait(400)).await;
+    let (least, all) = (*confirmed.iter().min().unwrap(), confirmed.iter().sum::<u64>());
+    assert!(least >= all / CROWD as u64 / 3, "{least} of {all}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_full_link_keeps_its_regions_and_is_sent_no_tablet_that_has_a_seat_elsewhere()
+{
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = crate::failover::writer_first(&cluster).await;
+    let [full, other, _] = &nodes;
+    let late = latecomers(full).await;
+    let watch = async {
+        for _ in 0..40 {
+            wait(1).await;
+            assert_eq!(full.send_bytes("GET /healthz", ()).await.status(), 200);
+        }
+        one_refused(&late, full).await;
+        wait(1).await;
+        for answer in join_all(late.iter().map(|tablet| capture(tablet, other, 1))).await {
+            assert_eq!(answer.status(), 200);
+            assert_ne!(answer.headers()[UPLOAD_TO_HEADER], full.url);
+        }
+    };
+    beside_a_crowd(full, watch).await;
+    assert_eq!(other.metric("cellsync_failovers_total").await, 0.0);
+}

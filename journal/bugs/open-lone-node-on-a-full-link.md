@@ -1,9 +1,11 @@
-# A lone node doesn't notice a full link
+# A lone node didn't notice a full link
 
-**How it shows.** An independent reading of [the design](../a-full-network.md) found it. The node lets every new drain in. So does one of two nodes whose store is not behind that link, such as a local folder.
+**How it showed.** An independent reading of [the old design](../a-full-network.md) found it. The node let every new drain in.
 
-**Cause.** It has no second witness.
+**Cause.** A full link was told from late pings, and a lone node has none. The store alone can't tell a full link from a slow store, and refusing polls for a slow store would only delay deletes.
 
-**What was tried.** The store serves as one for [two nodes](two-nodes-missed-a-full-link.md). By itself it can't tell a full link from a slow store, where turning polls away would only delay deletes. The kernel's counters were rejected in the design.
+**Fix.** With [seats](../seats-and-appointments.md) no poll is refused, so the two need not be told apart. Both make confirmations late, and both are met with fewer seats.
 
-**Test.** `new_drains_wait_while_uploads_fill_a_lone_nodes_link` is expected to fail. A fix needs a new sign, which that test would then have to model.
+**Test.** `new_drains_wait_while_uploads_fill_a_lone_nodes_link`. It used to delay the store's calls by 300 ms beside idle uploads, and expect a survey to be refused. Now real uploads fill a modelled link, and a capture is refused.
+
+**Cost.** A link that only tablets cross, as when the store is a local folder, is still not seen.

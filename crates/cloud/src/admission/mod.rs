@@ -9,6 +9,7 @@
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
+//! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
 
@@ -17,6 +18,7 @@ mod concurrency;
 mod connections;
 mod download_cache;
 mod exchange;
+mod handshakes;
 mod seat_limit;
 mod seats;
 mod turns;
@@ -26,5 +28,6 @@ pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
+pub(crate) use handshakes::HandshakeQueue;
 pub(crate) use seats::Seats;
 pub(crate) use turns::Turns;

@@ -23,7 +23,7 @@ const DEEPEST_CUT: f64 = 0.5;
 const SLIGHTEST_CUT: f64 = 0.95;
 /// How much the seats grow in a round with no delay at all.
 const GROWTH: f64 = 0.4;
-/// A delay is none of the load's doing if so many cuts, of a third of the seats, leave it this near.
+/// A delay is none of the load's doing if so many cuts, of half the seats in all, leave it this near.
 const CUTS_IN_VAIN: u32 = 3;
 const PLATEAU_SPREAD: f64 = 0.2;
 /// Longer delays may be level only because timeouts end them.
@@ -60,9 +60,8 @@ impl Plateau {
         if delay.abs_diff(self.delay) > self.delay.mul_f64(PLATEAU_SPREAD) {
             *self = Plateau { delay, seated, cuts: 0 };
         }
-        self.seated = self.seated.max(seated);
         let is_futile =
-            self.cuts >= CUTS_IN_VAIN && 3 * seated <= 2 * self.seated && delay < HIGHEST_PLATEAU;
+            self.cuts >= CUTS_IN_VAIN && 2 * seated <= self.seated && delay < HIGHEST_PLATEAU;
         if is_futile {
             *self = Plateau::default();
         }
@@ -97,6 +96,7 @@ impl SeatLimit {
         let scaled = |factor: f64| LEAST_SEATS.max((seated as f64 * factor).ceil() as usize);
         self.late_rounds = if load > 1.0 { self.late_rounds + 1 } else { 0 };
         if load <= 1.0 {
+            self.plateau = Plateau::default();
             let grown = scaled(1.0 + GROWTH * (1.0 - load).powi(2));
             self.limit = self.limit.filter(|_| is_anyone_waiting).map(|limit| limit.max(grown));
         } else if self.late_rounds >= ROUNDS_TO_STAND && !is_draining {
@@ -119,7 +119,12 @@ impl SeatLimit {
         let median = *delays.select_nth_unstable(middle).1;
         let is_unloaded =
             self.plateau.outlasts_cuts(median, seated) || seated.min(self.get()) <= LEAST_SEATS;
-        self.unloaded_delay = if is_unloaded { median } else { self.unloaded_delay.min(median) };
+        self.unloaded_delay = match self.unloaded_delay {
+            _ if is_unloaded => median,
+            // More seats do lengthen it, so it was misjudged or no longer holds.
+            known if median > known * 3 / 2 => Duration::ZERO,
+            known => known.min(median),
+        };
         let unloaded = self.unloaded_delay;
         Some((median - unloaded).div_duration_f64(LATE_CONFIRMATIONS + unloaded / 2))
     }

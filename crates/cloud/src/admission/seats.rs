@@ -7,12 +7,14 @@
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::HandshakeQueue;
 use super::seat_limit::{LATE_TASKS, LEAST_SEATS, SeatLimit};
 
 /// How often the limit is judged.
@@ -36,7 +38,10 @@ const LONGEST_TICK: Duration = Duration::from_millis(420);
 const AVERAGED_OVER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Seats(Mutex<State>);
+pub(crate) struct Seats {
+    state: Mutex<State>,
+    pub handshakes: Arc<HandshakeQueue>,
+}
 
 #[derive(Default)]
 struct State {
@@ -45,6 +50,8 @@ struct State {
     waiting: BTreeMap<u64, Place>,
     limit: SeatLimit,
     lateness: Duration,
+    /// That queue keeps the tasks prompt, so it has to count as their lateness.
+    are_handshakes_queued: bool,
     round_began: Option<Instant>,
     last_refusal: Option<Instant>,
     /// When an upload was last confirmed, or the seats in use were last few.
@@ -71,7 +78,7 @@ impl Place {
 impl Seats {
     /// Whether `device` has a seat, which it then keeps for a while longer.
     pub fn renew(&self, device: &str) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.end_round_if_due();
         let seat = state.seated.get_mut(&xxh3_64(device.as_bytes()));
         seat.map(|seat| seat.lapses = Instant::now() + SEAT_KEPT).is_some()
@@ -79,7 +86,7 @@ impl Seats {
 
     /// Gives `device` a seat, or else the time until its appointment.
     pub fn ask(&self, device: &str) -> Result<(), Duration> {
-        let (device, state) = (xxh3_64(device.as_bytes()), &mut *self.0.lock());
+        let (device, state) = (xxh3_64(device.as_bytes()), &mut *self.state.lock());
         let mut place = state.waiting.remove(&device).unwrap_or_else(Place::new);
         let rivals_per_seat = (state.waiting.len() + 1) as f64 / state.limit.get() as f64;
         let is_its_turn = place.since.elapsed() > TURN.mul_f64(rivals_per_seat);
@@ -108,7 +115,7 @@ impl Seats {
     /// Notes the end of an upload of `device` that `began` to be logged then.
     pub fn note_upload(&self, device: &str, began: Instant, is_confirmed: bool) {
         {
-            let mut state = self.0.lock();
+            let mut state = self.state.lock();
             state.limit.note_upload(began, is_confirmed);
             state.last_progress = state.last_progress.max(is_confirmed.then(Instant::now));
         }
@@ -117,36 +124,40 @@ impl Seats {
 
     /// How many devices have a seat, and how many wait for one.
     pub fn counts(&self) -> (usize, usize) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.end_round_if_due();
         (state.seated.len(), state.waiting.len())
     }
 
     /// Whether a device has lately been refused one.
     pub fn are_short(&self) -> bool {
-        self.0.lock().last_refusal.is_some_and(|then| then.elapsed() < SHORTAGE)
+        self.state.lock().last_refusal.is_some_and(|then| then.elapsed() < SHORTAGE)
     }
 
-    /// Whether uploads may be what keeps this node late, so that fewer seats would mend it.
-    pub fn can_be_cut(&self) -> bool {
-        let mut state = self.0.lock();
+    /// Whether tablets may be what keeps this node late.
+    pub fn may_be_overloaded(&self) -> bool {
+        self.can_be_cut() || self.handshakes.is_backed_up()
+    }
+
+    fn can_be_cut(&self) -> bool {
+        let mut state = self.state.lock();
         state.end_round_if_due();
         state.seated.len().min(state.limit.get()) > LEAST_SEATS
     }
 
     /// Whether uploads may be what slows this node's calls of the store, which some still get through.
     pub fn may_fill_link(&self) -> bool {
-        let last_progress = self.0.lock().last_progress;
+        let last_progress = self.state.lock().last_progress;
         last_progress.is_some_and(|then| then.elapsed() < LONGEST_SILENCE) && self.can_be_cut()
     }
 
     /// How late this node's tasks have lately run, on average.
     pub fn lateness(&self) -> Duration {
-        self.0.lock().lateness
+        self.state.lock().lateness
     }
 
     pub fn are_tasks_late(&self) -> bool {
-        self.lateness() > LATE_TASKS
+        self.state.lock().felt_lateness() > LATE_TASKS
     }
 
     /// Measures how late tasks run. Never returns.
@@ -155,17 +166,23 @@ impl Seats {
             let began = Instant::now();
             sleep(TICK).await;
             self.note_tick(began.elapsed());
+            self.state.lock().are_handshakes_queued = self.handshakes.is_backed_up();
         }
     }
 
     fn note_tick(&self, tick: Duration) {
         let tick = tick.min(LONGEST_TICK);
-        let (weight, mean) = (tick.div_duration_f32(AVERAGED_OVER), &mut self.0.lock().lateness);
+        let (weight, mean) =
+            (tick.div_duration_f32(AVERAGED_OVER), &mut self.state.lock().lateness);
         *mean = mean.mul_f32(1.0 - weight) + tick.saturating_sub(TICK).mul_f32(weight);
     }
 }
 
 impl State {
+    fn felt_lateness(&self) -> Duration {
+        self.lateness.max(if self.are_handshakes_queued { 2 * LATE_TASKS } else { Duration::ZERO })
+    }
+
     fn end_round_if_due(&mut self) {
         let now = Instant::now();
         if now - *self.round_began.get_or_insert(now) < ROUND {
@@ -175,7 +192,7 @@ impl State {
         self.seated.retain(|_, seat| seat.lapses > now);
         self.waiting.retain(|_, place| place.lapses > now);
         self.crowded_since.take_if(|_| self.waiting.is_empty());
-        self.limit.end_round(self.seated.len(), !self.waiting.is_empty(), self.lateness);
+        self.limit.end_round(self.seated.len(), !self.waiting.is_empty(), self.felt_lateness());
         if let excess @ 1.. = self.seated.len().saturating_sub(self.limit.get()) {
             let mut oldest = Vec::from_iter(self.seated.iter().map(|(&at, it)| (it.since, at)));
             for &(_, device) in &*oldest.select_nth_unstable(excess).0 {

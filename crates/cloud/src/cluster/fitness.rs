@@ -65,7 +65,7 @@ pub(super) struct Fitness {
     aside_for: Option<&'static str>,
     absence: Absence,
     lateness: VecDeque<Duration>,
-    /// Since when it has been starved with no seats to take back.
+    /// Since when it has been starved for no load that it knows of.
     starved_since: Option<Instant>,
     /// When it last stood aside.
     left: Option<Instant>,
@@ -167,7 +167,7 @@ impl Cluster {
                 let mut fitness = self.fitness.lock();
                 fitness.lateness.push_front(lateness);
                 fitness.lateness.truncate(SAMPLES);
-                let is_starved = self.is_starved(&fitness) && !self.seats.can_be_cut();
+                let is_starved = self.is_starved(&fitness) && !self.seats.may_be_overloaded();
                 fitness.starved_since = is_starved.then(|| fitness.starved_since.unwrap_or(began));
                 if self.store.is_stalled(self.beats(1)) {
                     fitness.store_stalled = Some(Instant::now());

@@ -239,7 +239,9 @@ impl Cluster {
             let heard = peer.liveness.lock().said.map(|(_, at)| at);
             self.is_recent(heard) && peer.relays.longest_missing() >= self.beats(BEATS_TO_ARRIVE)
         });
-        self.seats.are_short() || lacking.count() > (alive.len() / 2).max(1)
+        self.seats.are_short()
+            || self.seats.are_tasks_late()
+            || lacking.count() > (alive.len() / 2).max(1)
     }
 
     fn give_up(&self, peer: &Peer, fault: Fault) {

@@ -59,7 +59,8 @@ impl Cloud {
     /// Whether a late reply is no sign of a lost node just now, and no other node would be quicker.
     pub(crate) fn is_busy(&self) -> bool {
         let at_work = || self.uploads.callers() + self.requests.callers();
-        (self.seats.are_short() || (self.seats.are_tasks_late() && at_work() >= LEAST_AT_WORK))
+        let is_crowded = || at_work() >= LEAST_AT_WORK || self.seats.handshakes.is_backed_up();
+        (self.seats.are_short() || (self.seats.are_tasks_late() && is_crowded()))
             && !self.cluster.others_have_time()
     }
 }

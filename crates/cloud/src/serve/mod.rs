@@ -174,7 +174,7 @@ pub async fn serve(
 
     let handle = Handle::new();
     let tls = identity.as_ref().map(|identity| identity.server.clone());
-    let tls = tls.map(Handshakes);
+    let tls = tls.map(|config| Handshakes::new(config, node.cloud.seats.handshakes.clone()));
     let router = node.router().layer(map_response_with_state(node.clone(), say_if_busy));
     let serving = sockets::serve(listener, tls, router, handle.clone());
     let stopping = async {

@@ -8,7 +8,7 @@
 //! | one token's downloads that are being put together | [`Turns`] | waits |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
-//! | processor time | [`LoadShedder`] | is refused |
+//! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
 //! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
@@ -19,7 +19,8 @@ mod connections;
 mod download_cache;
 mod exchange;
 mod handshakes;
-mod shedder;
+mod seat_limit;
+mod seats;
 mod turns;
 
 pub(crate) use budget::{Budget, Reservation};
@@ -28,5 +29,5 @@ pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use handshakes::HandshakeQueue;
-pub(crate) use shedder::{LoadShedder, Urgency};
+pub(crate) use seats::Seats;
 pub(crate) use turns::Turns;

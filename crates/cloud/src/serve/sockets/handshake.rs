@@ -34,9 +34,9 @@ impl Handshakes {
         socket.set_nodelay(true)?;
         let hello =
             timeout(PATIENCE, LazyConfigAcceptor::new(Acceptor::default(), socket)).await??;
-        // Tablets of 0.2.0 name no protocol, and answer each late reply with more connections. Later
-        // ones hold back by themselves, and get more done if they don't wait here.
-        let must_queue = hello.client_hello().alpn().is_none();
+        // Nodes and browsers offer HTTP/2, and are few.
+        let must_queue =
+            !hello.client_hello().alpn().is_some_and(|mut all| all.any(|it| it == b"h2"));
         let turn = match must_queue {
             true => tokio::select! {
                 biased;
@@ -84,7 +84,6 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
-    use crate::admission::{LoadShedder, Urgency};
 
     /// Counts the handshakes that get to their costly step, and ends them there.
     #[derive(Debug, Default)]
@@ -114,34 +113,26 @@ mod tests {
         (client, server)
     }
 
-    /// How many of ten clients get a handshake at once from a node that will refuse their polls.
+    /// How many of ten clients get a handshake at once from a node whose turns are all taken.
     async fn handshakes_of_a_busy_node(protocols: &[&[u8]]) -> usize {
-        let (shedder, begun) = (LoadShedder::default(), Arc::new(Begun::default()));
-        let mut turns = Vec::from_iter((0..1 << 16).map(|_| shedder.handshakes.turn().boxed()));
+        let (queue, begun) = (Arc::<HandshakeQueue>::default(), Arc::new(Begun::default()));
+        let mut turns = Vec::from_iter((0..1 << 16).map(|_| queue.turn().boxed()));
         let _taken = Vec::from_iter(turns.iter_mut().map(|turn| turn.now_or_never()));
-        tokio::time::sleep(Duration::from_secs(1)).await;
         let config = ServerConfig::builder_with_provider(default_provider().into());
         let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let config = RustlsConfig::from_config(config.with_cert_resolver(begun.clone()).into());
         for _ in 0..10 {
             let (_client, server) = after_hello(protocols).await;
-            let shake = Handshakes::new(config.clone(), shedder.handshakes.clone()).shake(server);
+            let shake = Handshakes::new(config.clone(), queue.clone()).shake(server);
             _ = tokio::task::unconstrained(shake).now_or_never();
-            assert!(shedder.turns_away(Urgency::New, 0).is_some());
         }
         begun.0.load(Relaxed)
     }
 
     #[tokio::test]
-    async fn a_busy_node_spends_no_handshake_on_tablets_of_0_2_that_it_will_refuse() {
+    async fn a_busy_node_has_the_handshakes_of_tablets_wait_and_not_those_of_nodes() {
         assert_eq!(handshakes_of_a_busy_node(&[]).await, 0);
-    }
-
-    /// A known bug: these skip the queue, since waiting in it cost them more than it saved the node.
-    #[tokio::test]
-    #[should_panic(expected = "handshakes were spent on requests that are refused")]
-    async fn a_busy_node_spends_no_handshake_on_tablets_that_it_will_refuse() {
-        let spent = handshakes_of_a_busy_node(&[b"http/1.1"]).await;
-        assert!(spent == 0, "{spent} handshakes were spent on requests that are refused");
+        assert_eq!(handshakes_of_a_busy_node(&[b"http/1.1"]).await, 0);
+        assert_eq!(handshakes_of_a_busy_node(&[b"h2", b"http/1.1"]).await, 10);
     }
 }

@@ -15,7 +15,7 @@ use cellsync_store::context::stopped;
 use cellsync_store::log::{ATTEMPTS, Body, State};
 use cellsync_store::{Error, Result, catch_panic};
 use futures::future::BoxFuture;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
@@ -31,6 +31,8 @@ const WORTHWHILE_BYTES: usize = 4 << 20;
 /// How long the first upload of a round waits for the rest, whose links may be slower. A delete that
 /// a device makes meanwhile waits too.
 const ROUND_GATHERING: Duration = Duration::from_secs(1);
+/// Time for a commit that is under way, the longest wait for a turn, and the next commit.
+const PACED_COMMIT_TIME: Duration = Duration::from_millis(800);
 /// For this long after its commit, a node supposes that it is still the only writer.
 const SOLE_WRITER_FOR: Duration = Duration::from_secs(2);
 
@@ -50,6 +52,8 @@ type PublishedSlot = Arc<dyn Fn() -> BoxFuture<'static, Result<u64>> + Send + Sy
 pub(super) struct Queue {
     waiting: VecDeque<Waiting>,
     committing: bool,
+    /// Whether the last turn had to be waited for.
+    is_paced: bool,
     last_commit: Option<Instant>,
     /// What is logged ahead of an upload that turns out to make a deleted region again.
     /// With whether they may end the holding of captures.
@@ -89,6 +93,17 @@ impl Region {
     /// Logs a write that depends on nothing that can change, and returns its version.
     pub async fn write(self: &Arc<Self>, write: Write) -> Result<u64> {
         Ok(self.submit(write).await?.version.expect("it can't go stale"))
+    }
+
+    /// The head of the next commit, if the node is so busy that this waits for its turn as a read would.
+    pub(super) async fn head_of_paced_commit(&self) -> Option<Head> {
+        let is_due = {
+            let queue = self.queue.lock();
+            queue.is_paced && queue.waiting.iter().any(|(write, _)| {
+                matches!(write, Write::Upload(write, _) if !write.upload().can_wait)
+            })
+        };
+        timeout(PACED_COMMIT_TIME, is_due.then(|| self.log.next_append())?).await.ok()?
     }
 
     /// The time until the region's next round. All nodes agree on it, and regions take turns.
@@ -186,7 +201,14 @@ impl Region {
 
     async fn next_group(&self) -> Option<Vec<Waiting>> {
         self.gather(sleep(ROUND_GATHERING), |upload| upload.can_wait).await;
-        self.gather(self.context.commit_rate.turn(), |_| true).await;
+        let turn = async {
+            let wait = self.context.commit_rate.reserve();
+            self.queue.lock().is_paced = !wait.is_zero();
+            if !wait.is_zero() {
+                sleep(wait).await;
+            }
+        };
+        self.gather(turn, |_| true).await;
         let mut queue = self.queue.lock();
         queue.waiting.retain(|(_, reply)| !reply.is_closed());
         let Some(first) = queue.waiting.pop_front() else {

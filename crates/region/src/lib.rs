@@ -152,8 +152,11 @@ impl Region {
         }
     }
 
-    /// The same for a device, which on a busy node waits to share the read with others.
+    /// The same for a device, which on a busy node waits to share the read with others, or with a commit.
     pub async fn head_in_turn(&self) -> Result<Head> {
+        if let Some(head) = self.head_of_paced_commit().await {
+            return Ok(head);
+        }
         self.polls.run_after(self.context.poll_rate.turn(), || self.log.refresh()).await
     }
 

@@ -2,6 +2,7 @@
 
 use cellsync_protocol::v2::{HistoryId, LogPosition};
 
+use super::slot::Reread;
 use super::{Log, State, Tip};
 use crate::context::Sighting;
 use crate::{Error, Result};
@@ -52,7 +53,7 @@ impl<S: State> Log<S> {
     /// may have built on a slot that follows it, so a store that is away for a moment mustn't pass for that.
     pub(super) async fn is_lost(&self, tip: &Tip<S>) -> Result<bool> {
         self.context.store.check_identity().await?;
-        Ok(!self.is_stored(tip).await? && tip.slot >= self.floor.read().await?)
+        Ok(!self.is_stored(tip, Reread::Whole).await? && tip.slot >= self.floor.read().await?)
     }
 
     /// Drops this node's tip if the store has lost it, and takes that for a sign that it has gone back.

@@ -22,6 +22,7 @@ mod gap;
 mod graft;
 mod loss;
 mod past_damage;
+mod shared_append;
 mod slot;
 mod verify;
 mod watch;
@@ -40,7 +41,8 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 pub use past_damage::is_passed_over;
 use serde::{Deserialize, Serialize};
-use slot::Slots;
+use shared_append::Readers;
+use slot::{Reread, Slots};
 pub use slot::{Slot, Written};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -132,6 +134,7 @@ pub struct View<S: State> {
     /// When the last read began that found no gap at the end.
     gap_checked: Mutex<Option<Instant>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
+    readers: Mutex<Readers<S>>,
     /// Keeps a node's own updates from racing each other.
     updating: tokio::sync::Mutex<()>,
     /// Wakes those who [watch](Log::watch) the log.
@@ -153,6 +156,7 @@ impl<S: State> Log<S> {
             tip: Mutex::default(),
             gap_checked: Mutex::default(),
             refreshes: Coalesced::default(),
+            readers: Mutex::default(),
             updating: Default::default(),
             news: Notify::new(),
             advanced: Notify::new(),
@@ -190,14 +194,14 @@ impl<S: State> Log<S> {
         entry: S::Entry,
         body: Body,
     ) -> Result<Option<Arc<Tip<S>>>> {
-        let era = self.context.sightings.era();
+        let (era, mut readers) =
+            (self.context.sightings.era(), std::mem::take(&mut *self.readers.lock()));
         let (slot, bytes, stripes) =
             Slot::seal(&self.context, (tip.slot + 1, tip.digest), entry, body);
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let created = LogPosition { slot: slot.number, digest: slot.digest };
-        let in_gap = async { Ok(won && Box::pin(self.has_filled_gap(created)).await?) };
-        let (floor, rooted, in_gap) =
-            tokio::try_join!(biased; self.floor.read(), self.is_stored(tip), in_gap)?;
+        let in_gap = async { Ok(won && Box::pin(self.check_after(created, &mut readers)).await?) };
+        let (floor, rooted, in_gap) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip, Reread::Whole), in_gap)?;
         if slot.number < floor {
             self.tip.lock().take();
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
@@ -224,6 +228,7 @@ impl<S: State> Log<S> {
         next.advance(&slot);
         self.slots.remember(Arc::new(slot));
         let next = self.install(Arc::new(next), era);
+        readers.into_iter().for_each(|reader| _ = reader.send(next.clone()));
         if next.slot.is_multiple_of(self.context.tuning.checkpoint_slots) || tip.is_stand_in() {
             self.checkpoint_soon(next.clone());
         }
@@ -390,7 +395,8 @@ impl<S: State> Log<S> {
             // A node that is far behind gets there sooner from a checkpoint.
             let limit = if resumed { 2 * self.context.tuning.checkpoint_slots } else { u64::MAX };
             let Some((tip, slots)) = self.follow(start.clone(), limit).await? else { continue };
-            let rooted = async { Ok(tip.slot > start.slot || self.is_stored(&start).await?) };
+            let rooted =
+                async { Ok(tip.slot > start.slot || self.is_stored(&start, Reread::End).await?) };
             let at_gap = Box::pin(self.ends_at_gap(tip.slot, !resumed, last_listed));
             let (floor, rooted, at_gap) =
                 tokio::try_join!(biased; self.floor.read(), rooted, at_gap)?;
@@ -433,11 +439,11 @@ impl<S: State> Log<S> {
     }
 
     /// Whether the store still has the slot that `tip` ends with.
-    async fn is_stored(&self, tip: &Tip<S>) -> Result<bool> {
+    async fn is_stored(&self, tip: &Tip<S>, reread: Reread) -> Result<bool> {
         match tip.slot {
             0 => self.context.store.check_identity().await.map(|()| true),
             slot if tip.is_stand_in() => Box::pin(self.is_unreadable(slot)).await,
-            slot => self.slots.has(slot, tip.digest).await,
+            _ => self.slots.still_has(tip.position(), reread).await,
         }
     }
 

@@ -145,6 +145,15 @@ impl<E: Layout> Slot<E> {
     }
 }
 
+/// How much of a long entry is read to see that the store still has it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reread {
+    /// It finds damage too, behind which nobody could read a later slot.
+    Whole,
+    /// Its digest, which shows whether the slot is lost, cut short or replaced.
+    End,
+}
+
 /// The slots of one log. Nothing here checks the floor.
 pub(super) struct Slots<E> {
     context: Arc<Context>,
@@ -154,6 +163,8 @@ pub(super) struct Slots<E> {
     newest: Mutex<BTreeMap<u64, Arc<Slot<E>>>>,
     /// The digests of slots that the store is known to have had.
     known: Mutex<BTreeMap<u64, Digest>>,
+    /// The slot that was last known to end the log, with the length of its sealed entry.
+    last: Mutex<Option<(LogPosition, u64)>>,
     /// When a caller last asked for a read that looks for a [gap](super::gap) among them.
     pub gap_check_asked: Mutex<Option<Instant>>,
 }
@@ -161,7 +172,7 @@ pub(super) struct Slots<E> {
 impl<E: Layout> Slots<E> {
     pub fn new(context: Arc<Context>, log: &Path) -> Slots<E> {
         let (folder, stripes) = (log.clone().join("slots"), log.clone().join("stripes"));
-        let (newest, known, gap_check_asked) = Default::default();
+        let (newest, known, last, gap_check_asked) = Default::default();
         Slots {
             store: context.store.clone(),
             context,
@@ -169,6 +180,7 @@ impl<E: Layout> Slots<E> {
             stripes,
             newest,
             known,
+            last,
             gap_check_asked,
         }
     }
@@ -243,6 +255,27 @@ impl<E: Layout> Slots<E> {
         Ok(self.get(number).await?.is_some_and(|slot| slot.digest == digest))
     }
 
+    /// [`Slots::has`] for the log's last slot, in one request and with no decoding.
+    pub async fn still_has(&self, position: LogPosition, reread: Reread) -> Result<bool> {
+        let last = self.last.lock().filter(|(last, _)| *last == position);
+        if let Some((_, end)) = last {
+            let path = numbered(&self.folder, position.slot);
+            let is_whole = reread == Reread::Whole || end <= FIRST_READ_BYTES;
+            let start = if is_whole { 0 } else { end - size_of::<Digest>() as u64 };
+            let Some(bytes) = self.store.get_range(&path, start..end).await? else {
+                return Ok(false);
+            };
+            if bytes.ends_with(&position.digest.0)
+                && (!is_whole
+                    || stored::digest(&path, &bytes).is_ok_and(|it| it == position.digest))
+            {
+                return Ok(true);
+            }
+        }
+        let slot = self.get(position.slot).await?.filter(|slot| slot.digest == position.digest);
+        Ok(slot.map(|slot| *self.last.lock() = Some((position, slot.sealed_bytes))).is_some())
+    }
+
     /// Whether a slot has this number, damaged or not.
     pub async fn exists(&self, number: u64) -> Result<bool> {
         Ok(self.store.get_range(&numbered(&self.folder, number), 0..1).await?.is_some())
@@ -305,7 +338,9 @@ impl<E: Layout> Slots<E> {
 
     /// Keeps a slot that is known to be committed, for whoever follows the log closely.
     pub fn remember(&self, slot: Arc<Slot<E>>) {
-        self.note_known(LogPosition { slot: slot.number, digest: slot.digest });
+        let position = LogPosition { slot: slot.number, digest: slot.digest };
+        self.note_known(position);
+        *self.last.lock() = Some((position, slot.sealed_bytes));
         let mut newest = self.newest.lock();
         newest.insert(slot.number, slot);
         let mut bytes: u64 = newest.values().map(|slot| slot.sealed_bytes).sum();

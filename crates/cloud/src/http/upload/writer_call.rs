@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::AUTHORIZATION;
 use axum::http::{HeaderMap, Request};
+use cellsync_protocol::v2::Witness;
 use cellsync_protocol::{MAX_UPLOAD_BYTES, StreamId};
 use cellsync_region::Upload;
 use cellsync_region::caller::{Caller, Credential};
@@ -16,7 +17,7 @@ use crate::Error;
 use crate::cluster::Forwarded;
 use crate::http::auth::check_peer;
 use crate::http::relay::{relayed, unknown_outcome};
-use crate::http::{Answer, RegionName, Shared};
+use crate::http::{Answer, RegionName, Shared, standing};
 use crate::node::{Cloud, RegionReport};
 
 /// A short delete takes several times as much here as in its frame.
@@ -29,6 +30,9 @@ pub(super) struct WriterCall {
     pub upload: Upload,
     /// The streams to report on.
     pub asked: Vec<StreamId>,
+    /// To be checked first. The writer knows the slots that they name, which another node would read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<Witness>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,13 +73,16 @@ impl WriterCall {
             Some(tip) => tip,
             None => cloud.control.refresh().await?,
         };
+        if !self.witnesses.is_empty() {
+            standing::check_witnesses(cloud, &self.witnesses).await?;
+        }
         let report = cloud.log_device_writes(&control.state, region, self.upload, &self.asked);
         match Box::pin(report).await {
             Err(Error::Damaged(fault)) => {
                 tracing::error!(region, fault, "a device's writes can't be logged");
                 Ok(Outcome::Damaged(fault))
             }
-            report => Ok(Outcome::Report(report?)),
+            report => Ok(Outcome::Report(RegionReport { has_checked_witnesses: true, ..report? })),
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use cellsync_protocol::v2::{
-    self, Clues, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, codes,
+    self, Clues, Frame, Question, Refusal, StreamStatus, UploadHead, UploadReply, Witness, codes,
 };
 use cellsync_protocol::{MAX_UPLOAD_STREAMS, routes};
 use cellsync_region::{Frames, Limits, MAX_STREAM_RANGES, Upload};
@@ -38,8 +38,8 @@ pub(super) async fn log(chunk: &Chunk<'_>) -> Answer<UploadReply> {
         return Ok(reply);
     }
     let inline = async {
-        let access = authorize(chunk, &head).await?;
-        log_in_regions(chunk, &access, &head, check(chunk, &access).await?).await
+        let access = authorize(chunk, &head.witnesses).await?;
+        log_in_regions(chunk, &access, &head, check(chunk, &access).await?, &[]).await
     };
     chunk.log_at_writer(Box::pin(inline)).await
 }
@@ -51,11 +51,21 @@ async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option
     if !upload.has_adds() {
         return Ok(None);
     }
+    // Witnesses are checked before anything is written, so a writer may do that only if it alone writes.
+    let is_left_to_writer = head.dates.is_none()
+        && head.witnesses.len() <= MAX_UPLOAD_STREAMS
+        && upload.parts.iter().all(|part| !part.is_for_all_regions)
+        && chunk.cloud.cluster.is_of_one_build();
+    let (for_writer, others): (Vec<_>, Vec<_>) = head
+        .witnesses
+        .iter()
+        .cloned()
+        .partition(|it| is_left_to_writer && it.region == chunk.region);
     // Bytes that nothing refers to have no effect, so the token is checked while they travel.
     let store =
         upload.store(&chunk.cloud.upload_writer, |_| head.resent.is_none()).map_err(ApiError::from);
-    let (upload, access) = tokio::try_join!(biased; store, authorize(chunk, head))?;
-    match log_in_regions(chunk, &access, head, (upload, refused)).await {
+    let (upload, access) = tokio::try_join!(biased; store, authorize(chunk, &others))?;
+    match log_in_regions(chunk, &access, head, (upload, refused), &for_writer).await {
         Err(error) if error.status == StatusCode::GONE => Ok(None),
         reply => reply.map(Some),
     }
@@ -79,9 +89,9 @@ fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
     }
 }
 
-async fn authorize(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Access> {
+async fn authorize(chunk: &Chunk<'_>, witnesses: &[Witness]) -> Answer<Access> {
     let access = chunk.authorize().await?;
-    standing::check_witnesses(chunk.cloud, &head.witnesses).await?;
+    standing::check_witnesses(chunk.cloud, witnesses).await?;
     Ok(access)
 }
 
@@ -107,12 +117,14 @@ fn check_frames(device: &str, sealed: Vec<Bytes>, limits: &Limits<'_>) -> Result
     Upload::check(device, sealed.into_iter().map(open), limits)
 }
 
-/// Logs each region's share of the writes, side by side.
+/// Logs each region's share of the writes, side by side. The writer of the chunk's own region first
+/// checks the `witnesses`.
 async fn log_in_regions(
     chunk: &Chunk<'_>,
     access: &Access,
     head: &UploadHead,
     (mut upload, refused): Checked,
+    witnesses: &[Witness],
 ) -> Answer<UploadReply> {
     let time_floor = access.control().history().map(|it| it.time_floor_of(&access.device));
     let store = &chunk.cloud.context.store;
@@ -133,7 +145,8 @@ async fn log_in_regions(
     }
     let calls = shares(upload, chunk.region, access, head).into_iter().map(|(region, upload)| {
         let asked = head.questions.iter().map(|question| question.stream).collect();
-        let call = WriterCall { control_slot: access.control_tip().slot, upload, asked };
+        let witnesses = if region == chunk.region { witnesses.to_vec() } else { Vec::new() };
+        let call = WriterCall { control_slot: access.control_tip().slot, upload, asked, witnesses };
         call.make(chunk.cloud, region, &chunk.request.headers).map(move |outcome| (region, outcome))
     });
     let (outcomes, shifts) =
@@ -154,6 +167,11 @@ async fn log_in_regions(
             }
             Err(error) => return Err(error),
         }
+    }
+    if !witnesses.is_empty()
+        && !reports.get(chunk.region).is_some_and(|it| it.has_checked_witnesses)
+    {
+        standing::check_witnesses(chunk.cloud, witnesses).await?;
     }
     let left_out = reports.values().find_map(|report| report.left_out).map(|write| Refusal {
         write,

@@ -11,6 +11,7 @@
 //! | `control` | the log of the collection, devices and keys |
 //! | `cluster` | which nodes are alive, and which writes each region |
 //! | `node` | all of the above as one node, with its duties |
+//! | `socket` | a client's connection, which can gather an upload before it is read |
 //! | `http` | its routes, whose JSON bodies and client are in [`api`] |
 //! | `serve` | a node as a process: sockets and TLS |
 
@@ -22,6 +23,7 @@ mod http;
 mod node;
 mod requests;
 mod serve;
+mod socket;
 
 pub use cellsync_admin as api;
 pub use cellsync_admin::{Client, ClientError, ImportPart};

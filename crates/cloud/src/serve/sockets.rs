@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use axum::Router;
 use axum_server::Handle;
-use axum_server::accept::NoDelayAcceptor;
-use connection::{Counting, Limit};
+use axum_server::accept::DefaultAcceptor;
+use connection::{Counting, Gather, Limit};
 pub(super) use handshake::Handshakes;
 use hyper_util::rt::TokioTimer;
 pub(super) use peers::HttpPeers;
@@ -66,7 +66,7 @@ pub(super) async fn serve(
 ) -> io::Result<()> {
     let server = axum_server::from_tcp(listener)?.first_request_timeout(SILENCE);
     let server = server.accept_error_handler(warn_if_out_of_files);
-    let mut server = server.handle(handle).acceptor(NoDelayAcceptor::new());
+    let mut server = server.handle(handle);
     let mut http1 = server.http_builder().http1();
     http1.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
     http1
@@ -82,12 +82,16 @@ pub(super) async fn serve(
         let (router, connections) = (router.clone(), connections.clone());
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
         async move {
-            Ok::<_, Infallible>(Counting { router, connection: connections.admit(files).await })
+            let connection = connections.admit(files).await;
+            Ok::<_, Infallible>(Counting { router, connection, gatherer: Default::default() })
         }
     });
     match tls {
         Some(tls) => server.acceptor(Limit(tls)).serve(service).await,
-        None => server.map(Limit).serve(service).await,
+        None => {
+            let plain = Gather { then: Limit(DefaultAcceptor), has_tls: false };
+            server.acceptor(plain).serve(service).await
+        }
     }
 }
 

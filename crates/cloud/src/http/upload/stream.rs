@@ -5,6 +5,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use axum::http::HeaderMap;
@@ -26,9 +27,12 @@ use crate::http::auth::check_rate;
 use crate::http::defer::{BodyEnd, UNBUFFERED, seal_response};
 use crate::http::sync::reply;
 use crate::http::{Answer, STORE_STALL, shed};
+use crate::socket::Gatherer;
 
 /// The metric of requests counts each upload of a stream under this route.
 const ROUTE: &str = "streamed upload";
+/// The longest that a socket gathers an upload. The frames of one that is cut off are then logged.
+const GATHERING_TIME: Duration = Duration::from_millis(1500);
 
 pub(super) fn is_stream(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|value| value == upload_stream::CONTENT_TYPE)
@@ -38,10 +42,12 @@ pub(super) fn is_stream(headers: &HeaderMap) -> bool {
 pub(super) fn answer(uploader: Arc<Uploader>, body: Body) -> Response {
     let received = Arc::<AtomicU64>::default();
     let (body, unread) = (Some(body.into_data_stream()), Bytes::new());
-    let source = Arc::new(Mutex::new(Source { body, unread, received: received.clone() }));
+    let gatherer = uploader.parts.extensions.get::<Gatherer>().cloned().unwrap_or_default();
+    let source = Source { body, unread, received: received.clone(), gatherer: gatherer.clone() };
+    let source = Arc::new(Mutex::new(source));
     let answers = uploads(uploader.clone(), source.clone()).buffered(MAX_UNANSWERED).boxed();
-    let outlet =
-        Outlet { uploader, source, answers: Some(answers), received, began: Instant::now() };
+    let (answers, began) = (Some(answers), Instant::now());
+    let outlet = Outlet { uploader, source, answers, received, gatherer, began };
     let first = Bytes::from(outlet.heartbeat());
     let rest = stream::unfold(outlet, async |mut outlet| Some((outlet.next().await?, outlet)));
     let messages = stream::iter([first]).chain(rest).map(Ok::<_, Infallible>);
@@ -54,13 +60,33 @@ struct Source {
     body: Option<BodyDataStream>,
     unread: Bytes,
     received: Arc<AtomicU64>,
+    gatherer: Gatherer,
+}
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.stop_gathering();
+    }
 }
 
 impl Source {
-    /// From one to `most` bytes.
+    fn stop_gathering(&mut self) {
+        std::mem::take(&mut self.gatherer).wait_for(None);
+    }
+
+    /// From one to `most` bytes, all of which are due.
     async fn read(&mut self, most: usize) -> Option<Bytes> {
         while self.unread.is_empty() {
-            match self.body.as_mut()?.next().await {
+            let body = self.body.as_mut()?;
+            self.gatherer.wait_for(Some(most));
+            let read = match timeout(GATHERING_TIME, body.next()).await {
+                Ok(read) => read,
+                Err(_) => {
+                    self.gatherer.wait_for(None);
+                    body.next().await
+                }
+            };
+            match read {
                 Some(Ok(bytes)) => self.unread = bytes,
                 _ => self.body = None,
             }
@@ -124,6 +150,7 @@ struct Outlet {
     /// There are none after a failure.
     answers: Option<BoxStream<'static, Answer<Response>>>,
     received: Arc<AtomicU64>,
+    gatherer: Gatherer,
     began: Instant,
 }
 
@@ -132,7 +159,8 @@ impl Outlet {
         let cloud = &self.uploader.cloud;
         let Some(answers) = &mut self.answers else {
             // Closing a connection with unread bytes would reset it, and might lose the refusal.
-            let source = timeout(STALL, self.source.clone().lock_owned()).await.ok()?;
+            let mut source = timeout(STALL, self.source.clone().lock_owned()).await.ok()?;
+            source.stop_gathering();
             discard(Source::take(source, usize::MAX)).await;
             return None;
         };
@@ -158,7 +186,7 @@ impl Outlet {
         let (cloud, age) = (&self.uploader.cloud, self.began.elapsed());
         seal(&Heartbeat {
             elapsed_ms: age.as_millis().try_into().unwrap_or(u32::MAX),
-            received: self.received.load(Relaxed),
+            received: self.received.load(Relaxed) + self.gatherer.gathered() as u64,
             is_busy: cloud.is_busy(),
             is_closing: cloud.cluster.has_left(),
         })

@@ -16,11 +16,13 @@ use axum_server::accept::Accept;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 use tower::Service;
 
 use super::delivery::deliver;
 use crate::admission::{Connection, Exchange};
+use crate::socket::{Gatherer, Socket};
 
 /// A connection that has had no room for this long is closed. A refusal takes at most half of it.
 pub(super) const PATIENCE: Duration = Duration::from_secs(20);
@@ -28,6 +30,27 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const HEADERS_FRAME: u8 = 1;
+
+/// Gives another acceptor a [`Socket`], and its requests that socket's [`Gatherer`].
+#[derive(Clone)]
+pub(super) struct Gather<A> {
+    pub then: A,
+    pub has_tls: bool,
+}
+
+impl<S, A: Accept<Socket, Counting<S>>> Accept<TcpStream, Counting<S>> for Gather<A> {
+    type Stream = A::Stream;
+    type Service = A::Service;
+    type Future = A::Future;
+
+    fn accept(&self, tcp: TcpStream, router: Counting<S>) -> A::Future {
+        // This fails only if the connection has, which its first read will show.
+        _ = tcp.set_nodelay(true);
+        let socket = Socket::new(tcp, self.has_tls);
+        let gatherer = socket.gatherer();
+        self.then.accept(socket, Counting { gatherer, ..router })
+    }
+}
 
 /// Limits the connections that another acceptor has set up.
 #[derive(Clone)]
@@ -69,6 +92,7 @@ where
 pub(super) struct Counting<S> {
     pub router: S,
     pub connection: Arc<Connection>,
+    pub gatherer: Gatherer,
 }
 
 impl<B, S> Service<Request<B>> for Counting<S>
@@ -86,6 +110,7 @@ where
     fn call(&mut self, mut request: Request<B>) -> Self::Future {
         if request.version() < Version::HTTP_2 {
             self.connection.note_serial();
+            request.extensions_mut().insert(self.gatherer.clone());
         }
         let exchange = Exchange::begin(self.connection.clone());
         request.extensions_mut().insert(exchange.clone());

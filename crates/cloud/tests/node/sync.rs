@@ -3,6 +3,7 @@
 mod defer;
 mod hold;
 mod steady;
+mod store_calls;
 mod streams;
 mod undo;
 

@@ -33,6 +33,9 @@ const OPENING_TIME: Duration = Duration::from_millis(700);
 const PUNCTUAL_SILENCE: Duration = Duration::from_millis(3500);
 /// How long a stream that is over is given to end in good order, so that its connection serves again.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
+/// A stream that has worked for this long closes the connections that surveys and probes have left idle.
+/// Each takes a node's memory, just when all tablets upload.
+const SETTLING_TIME: Duration = Duration::from_secs(5);
 
 /// What a stream tells its owner.
 pub enum Event {
@@ -89,6 +92,7 @@ impl Link {
             is_sent_away: false,
             heard: Instant::now(),
             hint: None,
+            settles_at: Some(Instant::now() + SETTLING_TIME),
         };
         tokio::spawn(async move {
             let outcome = tokio::select! {
@@ -128,6 +132,7 @@ struct Driver {
     heard: Instant,
     /// The URL that the last answer named for uploads.
     hint: Option<String>,
+    settles_at: Option<Instant>,
 }
 
 impl Driver {
@@ -168,6 +173,9 @@ impl Driver {
                 _ = self.events.send(Event::Answer(answer));
                 if is_over {
                     return Ok(());
+                }
+                if self.settles_at.take_if(|at| *at <= Instant::now()).is_some() {
+                    self.link.transport.reconnect();
                 }
             }
         }

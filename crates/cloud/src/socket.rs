@@ -119,6 +119,10 @@ impl Gatherer {
         state.adjust_low_water();
     }
 
+    pub fn is_gathering(&self) -> bool {
+        self.0.upgrade().is_some_and(|state| state.lock().awaited.is_some())
+    }
+
     /// How many of the bytes that the reader waits for have arrived, and are yet to be read.
     pub fn gathered(&self) -> usize {
         let Some(state) = self.0.upgrade() else { return 0 };

@@ -30,6 +30,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const HEADERS_FRAME: u8 = 1;
+/// A read that fills the server's buffer of 8 KiB doubles it, and each stream would keep 32 KiB.
+const GATHERED_READ_BYTES: usize = 8000;
 
 /// Gives another acceptor a [`Socket`], and its requests that socket's [`Gatherer`].
 #[derive(Clone)]
@@ -65,7 +67,7 @@ where
     type Future = BoxFuture<'static, io::Result<(Self::Stream, Self::Service)>>;
 
     fn accept(&self, stream: I, router: Counting<S>) -> Self::Future {
-        let connection = router.connection.clone();
+        let (connection, gatherer) = (router.connection.clone(), router.gatherer.clone());
         let handshake = self.0.accept(stream, router);
         Box::pin(async move {
             let (stream, router) = tokio::select! {
@@ -76,6 +78,7 @@ where
             let limited = Limited {
                 stream,
                 connection,
+                gatherer,
                 head: Vec::new(),
                 left_in_frame: PREFACE_BYTES,
                 last_stream: 0,
@@ -122,6 +125,7 @@ where
 pub(super) struct Limited<S> {
     stream: S,
     connection: Arc<Connection>,
+    gatherer: Gatherer,
     /// What has come of the next frame's head.
     head: Vec<u8>,
     left_in_frame: usize,
@@ -160,6 +164,21 @@ impl<S> Limited<S> {
     }
 }
 
+impl<S: AsyncRead + Unpin> Limited<S> {
+    fn poll_read_at_most(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+        most: usize,
+    ) -> Poll<io::Result<()>> {
+        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
+        let read = part.filled().len();
+        buffer.advance(read);
+        Poll::Ready(Ok(()))
+    }
+}
+
 impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
@@ -168,6 +187,9 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
         this.check_open(context)?;
+        if this.gatherer.is_gathering() {
+            return this.poll_read_at_most(context, buffer, GATHERED_READ_BYTES);
+        }
         if this.connection.is_exempt() {
             return Pin::new(&mut this.stream).poll_read(context, buffer);
         }
@@ -176,26 +198,26 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
         }
         let is_head = this.left_in_frame == 0;
         let most = if is_head { HEAD_BYTES - this.head.len() } else { this.left_in_frame };
-        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most.min(buffer.remaining())));
-        ready!(Pin::new(&mut this.stream).poll_read(context, &mut part))?;
-        let read = part.filled().len();
+        let before = buffer.filled().len();
+        ready!(this.poll_read_at_most(context, buffer, most))?;
+        let read = &buffer.filled()[before..];
         match is_head {
-            true => this.head.extend_from_slice(part.filled()),
-            false => this.left_in_frame -= read,
+            true => this.head.extend_from_slice(read),
+            false => this.left_in_frame -= read.len(),
         }
         this.note_head();
-        buffer.advance(read);
         Poll::Ready(Ok(()))
     }
 }
 
+/// Each write waits until TLS has sent the last, or that would keep 64 KiB for each slow link.
 impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.check_open(context)?;
+        ready!(self.as_mut().poll_flush(context))?;
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 
@@ -204,7 +226,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.check_open(context)?;
+        ready!(self.as_mut().poll_flush(context))?;
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 

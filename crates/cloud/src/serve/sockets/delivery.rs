@@ -1,9 +1,10 @@
 //! Getting a reply to its client, or else letting go of it.
 //!
 //! A server looks at a reply only while its client has room for more, so it would never notice one
-//! that stalls. A task therefore owns each long reply, and passes it on in small copies.
+//! that stalls. A task therefore owns each long reply, and passes it on in small copies, one at a time.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -14,25 +15,25 @@ use cellsync_region::caller::Caller;
 use cellsync_server::Pace;
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use super::SILENCE;
 use super::connection::PATIENCE;
 use crate::admission::{Exchange, Unfinished};
 
-const CHUNK_BYTES: usize = 32 << 10;
+const CHUNK_BYTES: usize = 16 << 10;
 /// A connection buffers as much anyway.
 const SHORT_BYTES: u64 = super::BUFFER_BYTES as u64;
 /// The time for those, whose progress the server doesn't show. It is enough at 4 kbps.
 const LAST_BYTES_TIME: Duration = SILENCE.saturating_mul(2);
 
-/// Bytes of a reply, which keep its exchange open until the server has sent them.
-struct Unsent {
+/// Bytes of a reply, which hold on to something until the server has sent them.
+struct Unsent<T> {
     bytes: Bytes,
-    _exchange: Exchange,
+    _held: T,
 }
 
-impl AsRef<[u8]> for Unsent {
+impl<T> AsRef<[u8]> for Unsent<T> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -56,7 +57,7 @@ pub(super) fn deliver(response: Response<Body>, exchange: Exchange) -> Response<
         }
         _ => from_task(body, exchange.clone()).right_stream(),
     };
-    let unsent = move |bytes| Bytes::from_owner(Unsent { bytes, _exchange: exchange.clone() });
+    let unsent = move |bytes| Bytes::from_owner(Unsent { bytes, _held: exchange.clone() });
     Response::from_parts(parts, Body::from_stream(chunks.map_ok(unsent)))
 }
 
@@ -100,17 +101,20 @@ async fn pass_on(
     // Its records are read as it goes, and so after the request was checked.
     let unchecked = reader.filter(|_| body.size_hint().exact().is_none());
     let (mut frames, mut pace) = (body.into_data_stream(), Pace::new(SILENCE));
+    // The server would take several, and keep them for as long as a slow link needs.
+    let turns = Arc::new(Semaphore::new(1));
     while let Some(frame) = frames.next().await {
         let mut rest = frame.ok()?;
         if let Some(reader) = unchecked {
             reader.has_access().await.ok().filter(|&has_access| has_access)?;
         }
         while !rest.is_empty() {
+            let turn = pace.wait_for(turns.clone().acquire_owned()).await?.ok()?;
+            let length = rest.len().min(CHUNK_BYTES);
             // A copy, as a slice would pin the whole.
-            let chunk = Bytes::copy_from_slice(&rest.split_to(rest.len().min(CHUNK_BYTES)));
-            let bytes = chunk.len();
-            pace.wait_for(sender.send(Some(chunk))).await?.ok()?;
-            pace.moved(bytes);
+            let bytes = Bytes::copy_from_slice(&rest.split_to(length));
+            sender.send(Some(Bytes::from_owner(Unsent { bytes, _held: turn }))).await.ok()?;
+            pace.moved(length);
         }
     }
     pace.wait_for(sender.send(None)).await?.ok()
@@ -124,7 +128,7 @@ mod tests {
     use crate::admission::{ConcurrencyLimit, Connections};
 
     /// What a client gets of a megabyte, and whether the node lets go of it while the client rests.
-    async fn take(rest_per_chunk: Duration) -> (usize, bool) {
+    async fn take(rest_per_32_kib: Duration) -> (usize, bool) {
         let whole = Bytes::from(vec![0; 1 << 20]);
         let reply = Response::new(Body::from(whole.clone()));
         let reply = deliver(reply, Exchange::begin(Connections::default().admit(100).await));
@@ -132,7 +136,7 @@ mod tests {
             (reply.into_body().into_data_stream(), 0, false);
         while let Some(Ok(chunk)) = chunks.next().await {
             taken += chunk.len();
-            sleep(rest_per_chunk).await;
+            sleep(rest_per_32_kib * chunk.len() as u32 / (32 << 10)).await;
             is_freed |= whole.is_unique() && taken < 1 << 19;
         }
         (taken, is_freed)
@@ -149,6 +153,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_server_gets_no_more_of_a_long_reply_until_it_has_sent_the_last_chunk() {
+        let exchange = Exchange::begin(Connections::default().admit(100).await);
+        let reply = deliver(Response::new(Body::from(vec![0; 1 << 20])), exchange);
+        let mut chunks = reply.into_body().into_data_stream();
+        let unsent = chunks.next().await;
+        assert!(tokio::time::timeout(Duration::from_secs(1), chunks.next()).await.is_err());
+        drop(unsent);
+        assert!(chunks.next().await.unwrap().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_reply_of_any_length_that_is_left_unread_ends_with_its_connection() {
         for (bytes, is_read) in [(10, false), (10, true), (1 << 20, false), (1 << 20, true)] {
             let (connection, open) =
@@ -158,7 +173,7 @@ mod tests {
             let reply = deliver(Response::new(Body::from(vec![0; bytes])), exchange);
             let mut unread = Some(reply.into_body());
             if let Some(body) = unread.take_if(|_| is_read) {
-                axum::body::to_bytes(body, bytes).await.unwrap();
+                body.into_data_stream().try_for_each(async |_| Ok(())).await.unwrap();
             }
             sleep(Duration::from_secs(300)).await;
             assert_eq!((connection.is_closed(), open.callers()), (!is_read, 0));

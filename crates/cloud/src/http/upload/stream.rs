@@ -22,11 +22,10 @@ use tokio::time::{Instant, timeout};
 
 use super::envelopes::STALL;
 use super::{Turn, Uploader, reserve};
-use crate::admission::Urgency;
 use crate::http::auth::check_rate;
 use crate::http::defer::{BodyEnd, UNBUFFERED, seal_response};
 use crate::http::sync::reply;
-use crate::http::{Answer, STORE_STALL, shed};
+use crate::http::{Answer, STORE_STALL};
 use crate::socket::Gatherer;
 
 /// The metric of requests counts each upload of a stream under this route.
@@ -131,7 +130,6 @@ fn uploads(
             let next_turn = turn.next();
             let work = async move {
                 let (Uploader { cloud, region, device, .. }, length) = (&*uploader, length?);
-                shed(cloud, Urgency::UnderWay)?;
                 check_rate(cloud, device)?;
                 let reservation = reserve(cloud, region, length)?;
                 uploader

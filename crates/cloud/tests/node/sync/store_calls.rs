@@ -141,3 +141,62 @@ async fn an_upload_whose_witness_the_store_lacks_is_not_logged_through_any_node(
         assert_eq!(snapshot.stored("regions/north/slots").await, slots);
     }
 }
+
+/// So few tablets keep each region as busy as its 133 would, since they don't wait for a slow link.
+#[tokio::test(start_paused = true)]
+async fn three_hundred_busy_regions_on_six_nodes_take_under_two_thousand_gets_a_second() {
+    const SECONDS: u64 = 3;
+    let cluster = Cluster::new(sharing(Tuning::default()));
+    let mut nodes = Vec::new();
+    for _ in 0..6 {
+        nodes.push(cluster.start().await);
+    }
+    nodes[0].ok("PUT /v1/collection", json!({"dim": DIM})).await;
+    let regions = Vec::from_iter((0..300).map(|number| format!("r{number}")));
+    join_all(regions.iter().map(|region| nodes[0].hold(region))).await;
+    let region_of = |number: usize| &regions[number / nodes.len()];
+    let device = |number| json!({"name": format!("t{number}"), "regions": [region_of(number)]});
+    let devices = Vec::from_iter((0..regions.len() * nodes.len()).map(device));
+    let tokens = nodes[0].ok("POST /v1/devices", json!({"devices": devices})).await;
+    wait(5).await;
+    for node in &nodes {
+        *node.link.read_delay.lock() = STORE_LATENCY;
+        *node.link.write_delay.lock() = 2 * STORE_LATENCY;
+    }
+
+    let mut tablets = JoinSet::new();
+    for (number, token) in tokens["tokens"].as_array().unwrap().iter().enumerate() {
+        let (token, region) = (token.as_str().unwrap().into(), region_of(number).clone());
+        let (tablet, node) = (Tablet { token, region }, nodes[number % nodes.len()].clone());
+        let pause = move || tokio::time::sleep(Duration::from_millis(number as u64 * 97 % 500));
+        if number % 3 == 0 {
+            let (tablet, node) = (tablet.clone(), node.clone());
+            tablets.spawn(async move {
+                loop {
+                    pause().await;
+                    tablet.poll(&node, &Poll::default()).await.unwrap();
+                }
+            });
+        }
+        tablets.spawn(async move {
+            let mut witnesses = Vec::new();
+            for seq in 1.. {
+                pause().await;
+                witnesses = upload(&tablet, &node, seq, &witnesses).await.unwrap();
+            }
+        });
+    }
+    let totals = async || {
+        let total =
+            async |kind| join_all(nodes.iter().map(|it| calls(it, kind))).await.iter().sum();
+        join_all(["get", "list", "create"].map(total)).await
+    };
+    wait(4).await;
+    let before: Vec<f64> = totals().await;
+    wait(SECONDS).await;
+    let rates = totals().await.into_iter().zip(before).map(|(a, b)| (a - b) / SECONDS as f64);
+    let [gets, lists, commits] = Vec::from_iter(rates)[..] else { unreachable!() };
+    println!("{gets:.0} GETs, {lists:.0} LISTs and {commits:.0} commits a second");
+    assert!(tablets.try_join_next().is_none(), "a tablet was refused");
+    assert!(commits > 400.0 && gets < 2000.0);
+}

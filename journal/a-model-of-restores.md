@@ -36,7 +36,7 @@ Of those, 16 are the product's: [the snapshot's reply misleads the tablet](bugs/
 
 Two of 50 earlier histories stopped, because [two quick restores put the versions ahead](bugs/versions-ahead-of-a-lossy-restore.md). A restore now waits for the calendar.
 
-With the fixes for the last reply, seeds 221 and 226 differ in no key. Seed 143 differs in two, with or without them. Both have a patch that was repeated behind a resend, which a whole restore now keeps and the model drops.
+With the fixes for the last reply, seeds 221 and 226 differ in no key. Seed 143 differs in two, with or without them. Both have a patch that was repeated behind a resend, which a whole restore now keeps and the model dropped. The model now allows either for such a write, as no promise decides it.
 
 ## The 174 keys
 
@@ -69,8 +69,6 @@ Both were staged by hand. [A fast calendar undoes a delete after a lossy restore
 - **That the snapshot's reply depended on a pause.** One run without it failed, and the next five didn't. The script now delays the poll.
 
 ## What it leaves out
-
-It doesn't know that a whole restore now keeps a patch that was repeated behind a resend, even in a backup from before that patch. Seed 143 differs in two keys for that.
 
 Rollbacks, imports, moves, changes of mode, deleted regions, wrong calendars, lost replies, damage, several nodes and buckets.
 `DOCTOR=1` makes the model forget the lost store's deletes. It then differed in three of five histories, and no other check has been falsified.

@@ -17,6 +17,8 @@ A tablet's clock passes every time that it hears of. So a write surely follows a
 4. Once nothing is left to send, the tablet asks about their keys, with its accounted slots and its own streams. The node searches the log by the index of ids. It stores each conflict under the slot of the second write, and only then answers.
 5. The tablet saves the answer and forgets those unchecked writes, in one save. Any step may be repeated.
 
+After a lossy restore, the back office's writes beat what is sent again, which is no conflict. But a write that no lost history had confirmed [may be no resend](bugs/open-earlier-opens-corrections-lose.md). It is always checked, and listed if it loses.
+
 A conflict is settled by any write with a higher timestamp, which the listing looks up. Its object goes when its slot is collected.
 
 This removed the resending of writes for a verdict, and the tablet's guesses from the highest time. The cloud's `upload/overruled.rs` stays for tablets of 0.4.0. Receipts still count losers too, which covers the back office's writes after a restore.
@@ -43,6 +45,8 @@ A restored folder with 1,000 unsent captures, which its original had sent, sends
 - Nothing is listed until the second folder has asked. One that is cut off for good just after its upload never does, nor does a tablet of 0.4.0.
 - Only the second folder's app is told. The first one's learns of a shared winner as of any record.
 - A write that has left the log is not found. If it wins, the loser is still counted.
+- Nothing notices that the store has lost a conflict's object, and 0.4.0's `backup` leaves them out.
+- Two folders that add the same content under one key are listed too. Two that write it in different regions are not.
 - A capture that can no longer be read from the tablet's disk is not checked.
 - A reply has witnesses of eight former regions at most. Another folder's writes to only an older one go unnoticed.
 - The accounted slot stays while any write is unsent, so a knowing correction that is made meanwhile is listed too. After a restore the slot is 0, with the same effect on resent writes.

@@ -11,10 +11,11 @@ Nothing copied a lost object back from a backup, so each rare loss either got he
 
 `tests/faults/operations/repair_from_a_backup.py` loses and damages each of 27 objects in turn, and then all blobs.
 
-A blamed object is replaced only if `verify` no longer blames it with the backup's copy in its place. A backup from before a restore is refused, as its slots may be of another history.
+A blamed object is replaced only if `verify` no longer blames it with the backup's copy in its place. A backup from before a restore is refused, as its slots may be of another history. So is one that [doesn't mend a damaged control log](bugs/repair-took-another-historys-slot.md).
 
 ## Limits
 
 - `verify` stops at a region's first fault, so a repair verifies the whole store twice for each harmed blob of its worst region. It was not timed on a large store.
-- A backup that is older than a lost floor has the slots below that, and they come back until they expire again.
+- A backup that is older than a lost floor has the slots below that, and they come back until a node collects them again. The repair [warns of that](bugs/repair-brought-back-erased-records.md).
+- A store that has lost all of `control/`, or a region's whole log, is not mended. `verify` goes on failing.
 - `verify` blames no lost newest edition, so none is taken.

@@ -22,6 +22,9 @@ Such adds must be sent unless they had arrived with their reply lost. The folder
 The old release's report of the loss lasts a week, so the ledgers are the same. An erased held capture leaves no trace, so the stores are too. The first is what every sound tablet looks like, so they are not sent.
 Sending them [was built twice](written-off-long-ago.md), and [doubled thousands of sound tablets' captures](upgrade-took-back-sound-writes.md). An independent reader agreed that nothing tells the two apart for held captures that the cloud has erased.
 
+**That holds only once the log has let go of them.** It keeps 30 days, and held captures until they are acknowledged. While a region's floor is below the stream's first upload, the log could say exactly which arrived.
+The tablet doesn't ask, since a reply doesn't tell "never logged" from "erased". So for that span the loss is a gap in the code, which only `verify` reports.
+
 **Report.** `verify` names a folder that has such adds, before its conversion and until they expire after it. So it also names a sound folder of those releases whose log still has expired adds.
 
 **Tests.** `adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify` and `verify_names_a_folder_whose_captures_may_have_been_dropped_long_ago`.

@@ -4,13 +4,16 @@
 
 **Cause.** Both the cloud and the tablet take a download for a first one only if the tablet holds no version.
 
-**Fix.** A tablet whose version has no records gives it up when a poll or a bundle leads to 1,000 or more, and polls again. That is the state of a tablet that has lost its index, so 0.4.0's nodes serve it.
+**Fix.** A tablet gives up its version when a poll or a bundle leads to 1,000 times its records, and at least to 1,000. It then polls again. That is the state of a tablet that has lost its index, so 0.4.0's nodes serve it.
 
-**Options that lost.** Both were reasoned through, and not built.
+**Options that lost.**
 
 - Never naming an empty version in a poll. The cloud would never find the tablet in step, nor hold its polls.
-- Doing the same for a version with a few records. A first download leaves room for captures and can't use the reserve, so on a small disk the deletes of those records would stop. Such a tablet still takes an import as ordinary steps, and so does an empty one that is short of space.
+- Doing so only for a version with no records. That was the first fix, and one shared capture before the import undid it.
 
-**Tests.** `a_tablet_that_has_seen_its_region_empty_gets_its_first_records_first`, and `tests/faults/tablet/tablet_enrolled_ahead_of_the_import_searches_nothing.py`.
+A first download can't use the reserve, and brings the deletes of the earlier records only with its end. So a version with records is given up only if the disk has room for two bytes a dimension and 256 more, for each new record.
+Otherwise the import comes as ordinary steps, as it does for an empty region on a disk that is short of space.
+
+**Tests.** `a_tablet_that_has_seen_its_region_empty_gets_its_first_records_first`, `tests/faults/tablet/tablet_enrolled_ahead_of_the_import_searches_nothing.py`, and `one_shared_capture_spoils_the_first_download.py` beside it.
 
 **Cost.** One more poll, and the tablet names no version of the region until the download ends.

@@ -1,13 +1,13 @@
 # Open: an earlier open's unsent corrections lose to admin writes after a lossy restore
 
-**How it shows.** A tablet corrects a capture offline, and its app is opened again. After `--accept-loss`, the back office upserts or deletes that id. The correction loses, as in 0.3.0. It is in the feed.
+**How it shows.** A tablet corrects a capture offline, and its app is opened again. After `--accept-loss`, the back office upserts or deletes that id. The correction loses, as in 0.3.0. It is in the feed, and its id is [listed as a conflict](../listing-conflicts.md).
 
 **Cause.** Such an admin write takes the time of the restore, to beat what is sent again. Only the present open's unsent writes are lifted over it.
 
 **What was tried.** [Lifting an earlier open's too](dates-that-reversed-writes.md) brought a deleted record back, and let a lost tablet's delete end its replacement's capture.
 The tablet [now notes](patch-over-an-unsent-correction.md) which writes its folder never sent. That mends the case of a patch, where 0.3.0 kept the correction too.
 
-**Why no rule is exact.** Take a folder whose app was closed with an unsent correction.
+**Why no rule is exact for a disk that is put back whole.** Take a folder whose app was closed with an unsent correction.
 
 1. Nothing else happened. The back office deleted the old record, so the correction should win.
 2. The disk was backed up, the app sent the correction, the back office deleted it, and the disk was put back. The operator repeats that delete, which must win.
@@ -18,4 +18,6 @@ Files' inodes and change times would tell a copied folder from its original, but
 
 **Test.** `an_earlier_opens_unsent_corrections_beat_the_back_offices_writes_after_a_lossy_restore` is expected to fail.
 
-**An independent reader** found that this stands for a disk that is put back whole. A boot's id, the inode and its time of change would tell a restart from a copy of the files. That is not built.
+**An independent reader** found that this stands for a disk that is put back whole. A boot's id, the inode and its time of change would tell a restart from a copy of the files. That is not built, and the failing test is such a plain restart. So there the information is not gone.
+
+**The report.** A check for conflicts names the writes from before the restore that no lost history had confirmed. The cloud lists each that an admin write has beaten. `an_earlier_opens_unsent_corrections_are_listed_if_they_lose_after_a_lossy_restore` holds that.

@@ -6,7 +6,7 @@ This had been seen once. Twelve variations were played on release 0.4.0, and thr
 ## The tablet ran 0.3.0 when the store was lost
 
 **Cause.** That release logs its calendar's time, which is above the restore's floor. Its folder has no last reply either, by which 0.4.0 [knows such a write for a resend](../resends.md). So it happens whether or not the tablet is upgraded afterwards.
-One sync on 0.4.0 before the loss prevents it.
+One sync on 0.4.0 before the loss prevents it. No information is gone here: the folder knows that its write was confirmed, and its survey shows that the store lacks it.
 
 **Test,** expected to fail: `tests/faults/upgrade/fast_old_tablets_resend_undoes_a_delete.py`.
 
@@ -21,5 +21,6 @@ One sync on 0.4.0 before the loss prevents it.
 
 The restored store is the same in both. The folders differ only in their stamps, and a calendar that is fast by another amount makes those equal. The open's date was in the lost store and in the overwritten copy, and both are gone.
 The rule gets the second right, which needs no folder to be put back. `tests/faults/tablet/new_fast_folders_capture_beats_a_delete_after_a_lossy_restore.py` holds that. So this is one of the [calendars that leave no trace](calendars-that-leave-no-trace.md).
+It is not listed as a conflict, though both writes are in the log, as it looks like any offline write that beats the back office's.
 
 **Test,** expected to fail: `tests/faults/tablet/restored_fast_folders_capture_undoes_a_delete_after_a_lossy_restore.py`.

@@ -19,11 +19,13 @@ Two earlier forms failed too. Dating the outage from the clock's mark broke thre
 A region keeps the latest date of its slots, and a reply names that if it is ahead of the node's calendar. Every slot that both histories have came before the reply that confirmed a lost write. So no calendar, however wrong, makes one of those pass for the snapshot's own.
 A wrong calendar can only hide such a write, and the store's time then decides, as it did before.
 
-Nodes of 0.4.0 don't keep or tell that date. Against their slots the bound by the restore still holds, so it takes a calendar that was fast by just enough to date a write between the last reply and the restore.
+Nodes of 0.4.0 don't keep or tell that date, and their checkpoints drop it. The rule was at first used there all the same, so a calendar that had dated a delete between the last reply and the restore lost a resent capture, which 0.4.0 kept.
+Now each reply also names the store's time after which its date covers every slot, and a reply of 0.4.0 counts as covering none. The tablet keeps the highest, and the rule judges only later slots.
+So a snapshot from before the nodes' upgrade is judged by the store's time alone, as in 0.4.0. The test is `tests/faults/upgrade/old_nodes_fast_dated_delete_loses_a_resent_capture.py`.
 
 **Tests.** `tests/faults/office/resend_undoes_a_rebooted_snapshots_writes.py`. `true_outage_loses_a_resent_capture.py`, `outage_before_a_backup_undoes_a_resent_capture.py` and `fast_dated_delete_loses_a_resent_capture.py`, beside it, guard the other direction.
 
-**Cost.** One optional number in a region's state, a reply, a resend and the tablet's journal. Tablets of 0.4.0 keep the bug until they are upgraded.
+**Cost.** Two optional numbers in a region's state, a reply, a resend and the tablet's journal. Tablets of 0.4.0 keep the bug until they are upgraded.
 
 ## An unanswered add of an earlier open
 

@@ -29,6 +29,6 @@ The data is 3,000 records of 64 dimensions in 30 clusters, with 50 or 300 querie
 | l2, that softmax | 0.98 | 0.93 | See below. |
 | l2, a softmax of 40 times the values | 0.87 | 0.72 | |
 
-**The last two rows are a real loss, and were not mended.** Their records are a 1 among tiny values, which is a common offset, and [the limit on that](../../docs/codes.md#limits) applies.
+**The last two rows are a real loss, and were not mended.** Their records are a 1 among tiny values. This is [an open bug](open-saturated-softmax-under-l2.md).
 Queries whose tenth distance is over a 300,000th of their length get 0.99 and 0.97, and the others 0.62 and 0.44. A rotation spreads the 1 over every value, and float32 then rounds the tiny ones away.
-A cure needs a rotation in float64 or none, and so new codes. The limits now name a softmax, and the least distance.
+A cure needs a rotation in float64 or none, and so new codes. The limits now name the least distance.

@@ -148,9 +148,13 @@ class Store:
     """The writes that take effect in it."""
     may_have: set[int] = field(default_factory=set)
     """Those of a sync that failed."""
+    repeated: set[int] = field(default_factory=set)
+    """The upserts and patches that it may have logged again behind a resend."""
+    may_keep: set[int] = field(default_factory=set)
+    """A lost store's `repeated`, which a whole restore carries over if it salvages that resend."""
 
     def copied_to(self, path: Path) -> Store:
-        return Store(path, set(self.has), set(self.may_have))
+        return Store(path, *map(set, (self.has, self.may_have, self.repeated, self.may_keep)))
 
 
 class History:
@@ -242,6 +246,9 @@ class History:
             self.is_closed = True
             self.store.may_have |= own  # It may have closed only after some uploads.
             return
+        resent = {self.writes[n].id for n in (own & self.confirmed) - self.store.has}
+        of_resent = (self.writes[n] for n in self.store.has if self.writes[n].id in resent)
+        self.store.repeated |= {w.number for w in of_resent if w.kind in ("upsert", "patch")}
         self.store.has |= own
         self.confirmed |= own
         self.known[name] |= self.store.has
@@ -265,7 +272,7 @@ class History:
             body = {"ids": chosen, "cursor": cursor}
             promoted = self.node.call("POST", "/v1/regions/holds/promote", body)["promoted"]
             for id_ in chosen:
-                may = {state.held == last[id_] for state in outcomes(self.writes_to(id_))}
+                may = {state.held == last[id_] for state in self.states_of(id_)}
                 self.hold(id_, "promoted", id_ in promoted, may)
                 if id_ in promoted:
                     self.note(id_, "promote", last[id_])
@@ -309,6 +316,7 @@ class History:
             kept = ("add", "remove") if os.environ.get("DOCTOR") else ("add", "remove", "delete")
             new.has |= {n for n in old.has if self.writes[n].kind in kept}
             new.may_have |= old.may_have
+            new.may_keep |= (old.repeated | old.may_keep) - new.has
         else:
             self.seen_deleted.clear()
             self.seen = {name: {} for name in REGION_OF}
@@ -352,6 +360,12 @@ class History:
     def writes_to(self, id_: str) -> list[Write]:
         return [w for w in self.writes.values() if w.id == id_ and w.number in self.store.has]
 
+    def states_of(self, id_: str) -> set[State]:
+        choices = [self.writes_to(id_)]
+        for write in (self.writes[n] for n in self.store.may_keep if self.writes[n].id == id_):
+            choices += [sorted([*writes, write]) for writes in choices]
+        return set().union(*map(outcomes, choices))
+
     def hold(self, id_: str, what: str, got: object, allowed: set) -> None:
         """Keeps only an id's first difference, as later ones may follow from it."""
         if self.is_in_doubt(id_):
@@ -388,7 +402,7 @@ class History:
             shown = {row["id"]: row["payload"] for row in listed}
         for id_ in IDS:
             writes, record = self.writes_to(id_), records.get(id_)
-            states = outcomes(writes)
+            states = self.states_of(id_)
             self.hold(id_, "record", record, {state.record for state in states})
             if record != reduce(State.after, writes, State()).record:
                 self.not_latest.add(id_)

@@ -4,13 +4,14 @@
 //! journal/listing-conflicts.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cellsync_admin::WriteKind;
 use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId};
 use cellsync_store::log::Slot;
-use cellsync_store::{Result, leading_number};
+use cellsync_store::{Error, Result, leading_number};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub struct Folder<'a> {
     pub own: &'a BTreeMap<StreamId, u64>,
     /// The back office's writes up to this time stand for what a restore has lost.
     pub time_floor: u64,
+    /// Its writes that the back office may never have known of, and that lose to those all the same.
+    pub unheard: &'a [WriteId],
 }
 
 /// The writes to one id, from the newest back.
@@ -63,6 +66,8 @@ struct Meeting {
 impl Meeting {
     fn add_earlier(&mut self, write: KeptWrite, slot: u64, folder: &Folder<'_>) {
         let is_own = |name: &WriteId| folder.own.get(&name.stream) >= Some(&name.seq);
+        let is_unheard =
+            self.own.as_ref().is_some_and(|(_, name, _)| folder.unheard.contains(name));
         let highest = match write.name {
             Some(name) if is_own(&name) => {
                 if self.own.as_ref().is_none_or(|(it, ..)| it.timestamp < write.timestamp) {
@@ -75,7 +80,7 @@ impl Meeting {
                 return;
             }
             Some(_) => &mut self.rival,
-            None if write.timestamp.time > folder.time_floor => &mut self.office,
+            None if write.timestamp.time > folder.time_floor || is_unheard => &mut self.office,
             None => return,
         };
         if highest.as_ref().is_none_or(|it| it.timestamp < write.timestamp) {
@@ -191,6 +196,57 @@ impl Region {
     async fn store_conflict(&self, conflict: &Conflict) -> Result<()> {
         let name = format!("{:016}-{}", conflict.slot, Digest::of(conflict.id.as_bytes()));
         self.context.store.put_value(&self.conflicts().join(name), conflict).await
+    }
+
+    /// Each stored conflict, or its fault.
+    async fn stored_conflicts(&self) -> Result<Vec<std::result::Result<Conflict, String>>> {
+        let store = &self.context.store;
+        let read = |path: Path| async move {
+            match store.get_value(&path).await {
+                Err(Error::Damaged(fault)) => Ok(Some(Err(fault))),
+                read => read.map(|it| it.map(Ok)),
+            }
+        };
+        let objects = store.list(&self.conflicts()).await?;
+        let reads = Vec::from_iter(objects.into_iter().map(|it| read(it.location)));
+        let stored: Vec<_> = stream::iter(reads).buffered(PARALLEL_OBJECTS).try_collect().await?;
+        Ok(stored.into_iter().flatten().collect())
+    }
+
+    /// The faults of the stored conflicts.
+    pub async fn verify_conflicts(&self) -> Result<Vec<String>> {
+        Ok(self
+            .stored_conflicts()
+            .await?
+            .into_iter()
+            .filter_map(std::result::Result::err)
+            .collect())
+    }
+
+    /// Takes the conflicts of a `lost` region that have `slots` there, once its writes have been carried
+    /// over. Those from `first_salvaged` on have other numbers here. It returns the faults of the unreadable.
+    pub async fn carry_conflicts(
+        &self,
+        lost: &Region,
+        slots: RangeInclusive<u64>,
+        first_salvaged: u64,
+    ) -> Result<Vec<String>> {
+        let theirs = lost.stored_conflicts().await?;
+        if theirs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let own = self.stored_conflicts().await?.into_iter().flatten();
+        let (own, end) = (BTreeSet::from_iter(own.map(|it| it.write)), self.head().await?.slot);
+        let mut faults = Vec::new();
+        for conflict in theirs {
+            match conflict {
+                Ok(it) if own.contains(&it.write) || !slots.contains(&it.slot) => {}
+                Ok(it) if it.slot < first_salvaged => self.store_conflict(&it).await?,
+                Ok(it) => self.store_conflict(&Conflict { slot: end, ..it }).await?,
+                Err(fault) => faults.push(fault),
+            }
+        }
+        Ok(faults)
     }
 
     /// Removes the conflicts whose writes have been collected.

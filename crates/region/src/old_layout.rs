@@ -207,6 +207,7 @@ impl Layout for RegionState {
             fences: Fences { generations: old.generations, gaps: old.gaps, ..Fences::default() },
             lost_times: Default::default(),
             latest_slot_ms: 0,
+            dated_after_ms: None,
             verdicts: Verdicts::default(),
         }
     }

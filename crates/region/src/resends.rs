@@ -39,6 +39,8 @@ pub struct Loss {
     /// So did every slot dated after this, and before `restored_ms`. After a reboot, a snapshot's own
     /// time lags by its whole age.
     pub calendar_ms: Option<u64>,
+    /// That holds only for slots from after this time of the store, as 0.4.0 told no dates.
+    pub dated_after_ms: Option<u64>,
     /// When the last such restore was.
     pub restored_ms: u64,
 }
@@ -273,9 +275,11 @@ impl Replay {
         let is_later = async |number| {
             let slot = self.slot(number).await?;
             let is_younger = loss.store_ms.is_some_and(|ms| slot.steady_unix_ms() > ms)
-                || loss
-                    .calendar_ms
-                    .is_some_and(|ms| slot.unix_ms > ms && slot.unix_ms <= loss.restored_ms);
+                || loss.calendar_ms.zip(loss.dated_after_ms).is_some_and(|(ms, after_ms)| {
+                    slot.steady_unix_ms() > after_ms
+                        && slot.unix_ms > ms
+                        && slot.unix_ms <= loss.restored_ms
+                });
             Result::Ok(slot.entry.version >= loss.version || is_younger)
         };
         let (mut first, mut last) =

@@ -65,6 +65,9 @@ pub struct RegionState {
     /// The latest date that any writer's calendar has given a slot. A checkpoint of release 0.4.0 drops it.
     #[serde(default)]
     pub latest_slot_ms: u64,
+    /// So that covers only the slots from after this time of the store, or none.
+    #[serde(default)]
+    pub dated_after_ms: Option<u64>,
     #[serde(skip)]
     pub verdicts: Verdicts,
 }
@@ -128,6 +131,7 @@ impl Default for RegionState {
             fences: Fences::default(),
             lost_times: LostTimes::default(),
             latest_slot_ms: 0,
+            dated_after_ms: Some(0),
             verdicts: Verdicts::default(),
         }
     }
@@ -376,6 +380,7 @@ impl State for RegionState {
 
     fn note_time(&mut self, entry: &Entry, Written { unix_ms, store_ms }: Written) {
         self.latest_slot_ms = unix_ms.max(self.latest_slot_ms);
+        self.dated_after_ms = self.dated_after_ms.or(store_ms);
         let logged_ms = unix_ms.max(store_ms.unwrap_or(0));
         for upload in entry.ops.iter().filter_map(Op::upload) {
             let time = self.highest_own_time(&upload.device);

@@ -183,7 +183,9 @@ fn tell(head: &mut UploadHead, resent: Resent) -> bool {
         head.resent = Some(resent);
         return true;
     };
-    let kind = |it: &Resent| (it.version, it.store_ms, it.calendar_ms, it.held.is_empty());
+    let kind = |it: &Resent| {
+        (it.version, it.store_ms, it.calendar_ms, it.dated_after_ms, it.held.is_empty())
+    };
     if kind(told) != kind(&resent) {
         return false;
     }

@@ -9,7 +9,8 @@ use cellsync_protocol::{
 
 use crate::reply::STALE;
 
-/// Fewer records arrive in seconds, and aren't worth going without a version for.
+/// Fewer records arrive in seconds, and aren't worth going without a version for. It takes so many
+/// for each one that the version has.
 const FEWEST_FOR_FIRST_DOWNLOAD: u64 = 1000;
 
 /// Where a region's downloads stand.
@@ -60,11 +61,13 @@ impl Cursor {
         }
     }
 
-    /// Whether the region holds an empty version, and should give that up to get `target` by a first
-    /// download, which is searched as it comes.
+    /// Whether the region holds next to nothing, and should give up its version to get `target` by a
+    /// first download, which is searched as it comes.
     pub fn should_start_over(&self, target: &Manifest) -> bool {
-        self.manifest.as_ref().is_some_and(|held| held.count == 0 && held.version < target.version)
-            && target.count >= FEWEST_FOR_FIRST_DOWNLOAD
+        self.manifest.as_ref().is_some_and(|held| {
+            held.version < target.version
+                && target.count / FEWEST_FOR_FIRST_DOWNLOAD >= held.count.max(1)
+        })
     }
 
     /// The step to finish before any poll.

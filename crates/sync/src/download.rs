@@ -346,10 +346,13 @@ impl<T: Tablet> Syncer<T> {
         let is_in_step = match decision {
             Decision::Step(step) => {
                 region.note_head(head);
+                let count = step.target.count;
                 // The cloud serves a former region only to a device that holds a version of it.
                 if cursor.should_start_over(&step.target)
                     && standing.regions.iter().any(|name| **name == **region.name())
-                    && self.offload_in(turn, region, |_, region| region.forget_version()).await
+                    && self
+                        .offload_in(turn, region, move |_, region| region.forget_version(count))
+                        .await
                 {
                     // Only a poll that names no version gets the filter of the first records.
                     return Ok(Outcome::default());

@@ -80,6 +80,10 @@ impl<T: Tablet> Syncer<T> {
         let affirmed = match self.link.ask(request, read).await {
             // A node of 0.4.0 can't tell, and no upload may wait for one that can.
             Err(failure) if matches!(failure, Failure::Gone) || failure.rejects_request() => {
+                if doubt == Doubt::IsHeld {
+                    region.put_off_doubts();
+                    return Ok(());
+                }
                 Vec::new()
             }
             outcome => outcome?,

@@ -90,6 +90,7 @@ impl<T: Tablet> Syncer<T> {
     /// confirmed is installed. It retries through cuts, within the limits of `options`.
     pub async fn sync(&self, options: &SyncOptions) -> Result<(), Error> {
         let goal = Goal::of(&self.tablet.streams());
+        self.tablet.ask_again();
         if self.why_stranded(&goal).is_some() {
             // An operator may have acted since the last one.
             self.surveyed.lock().make_due();

@@ -59,6 +59,9 @@ pub trait Tablet: Send + Sync + 'static {
     /// confirm. It has the reply's `others_slots`. Quick.
     fn note_others(&self, _standing: &Standing, _slots: Option<&[u64]>, _statuses: &Statuses) {}
 
+    /// Takes up the checks and doubts that were put off. Quick.
+    fn ask_again(&self) {}
+
     /// Whether some confirmed writes should now be checked for conflicts. Quick.
     fn is_check_due(&self) -> bool {
         false
@@ -226,8 +229,8 @@ pub trait Region: Send + Sync + 'static {
     /// Learns the cloud's newest version, before a step towards it. Quick.
     fn note_head(&self, _head: u64) {}
 
-    /// Gives up its version, so that its next step is a first download, and says whether it could.
-    fn forget_version(&self) -> bool {
+    /// Gives up its version, so that it gets `count` records by a first download, and says whether it could.
+    fn forget_version(&self, _count: u64) -> bool {
         false
     }
 
@@ -289,6 +292,9 @@ pub trait Region: Send + Sync + 'static {
 
     /// Takes the cloud's word on some of those.
     fn settle_doubts(&self, _doubt: Doubt, _answers: &[(WriteId, bool)]) {}
+
+    /// Keeps its doubts of [`Doubt::IsHeld`] out of sight until [`Tablet::ask_again`]. Quick.
+    fn put_off_doubts(&self) {}
 
     /// Whether it has so many captures to let go that it shouldn't wait for a held poll's end. Quick.
     fn needs_settling(&self) -> bool {

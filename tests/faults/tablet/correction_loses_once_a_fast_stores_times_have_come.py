@@ -4,8 +4,8 @@ node's calendar is set right. The replacement syncs only once the capture's time
 correction is then dated by the right calendars and not by the store's time, and loses to what it
 corrects.
 
-Right: the later write wins, or the conflict is listed and its loser can be read. With CONTROL=1 the
-calendar is never fast. Needs faketime and unshare.
+Right: the conflict is listed whichever write wins, and both can be read. With CONTROL=1 the
+calendar is never fast, and the later must win. Needs faketime and unshare.
 """
 
 import os
@@ -36,7 +36,7 @@ def main(rig, _):
     time.sleep(LEAD_S)
     overruled = spare.sync(60)["overruled_writes"]
     print(f"the replacement finds {found(spare)}; overruled: {overruled}")
-    return found(spare) != {"t/k": "new"} and not is_listed(rig, spare, has_lost=True)
+    return not is_listed(rig, node, spare, is_own=True)
 
 
 staged(main)

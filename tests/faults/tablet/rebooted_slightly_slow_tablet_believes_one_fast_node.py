@@ -3,15 +3,14 @@ Its replacement captures that key anew. The node is rebooted with a calendar an 
 looks like an outage that both the store's time and the tablet have missed. The tablet turns up and
 takes the node's time, so its old delete ends the replacement's capture. Needs faketime and unshare.
 
-Right: a lost tablet's old writes don't beat its replacement's, or the conflict is listed and
-its loser can be read. With CONTROL=1 the tablet's calendar is right, and the node's is
-still fast.
+Right: the conflict is listed whichever write wins, and the capture can be read. With CONTROL=1 the
+tablet's calendar is right and the node's is still fast, and the capture must win.
 """
 
 import os
 import time
 
-from boots import add, boot, close, delete, found, is_listed
+from boots import add, boot, close, delete, is_listed
 from bucket import node_on, staged, vectors
 
 
@@ -27,9 +26,7 @@ def main(rig, _):
     spare.sync(), delete(spare, "k"), add(spare, "k", "new"), spare.sync()
     close(node), boot(rig, node, "+1h")
     lost.sync()
-    there = found(node, "/v1/regions/r/search")
-    print(f"the cloud finds {there}")
-    return there != {"t/k": "new"} and not is_listed(rig, lost, has_lost=False)
+    return not is_listed(rig, node, lost, is_own=False)
 
 
 staged(main)

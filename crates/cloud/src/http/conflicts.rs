@@ -54,8 +54,10 @@ pub(super) async fn find(
     access: &Access,
     check: Option<&ConflictCheck>,
 ) -> Answer<Option<Vec<v2::Conflict>>> {
-    let Some(check @ ConflictCheck { accounted, keys, own }) = check else { return Ok(None) };
-    if accounted.len().max(keys.len()).max(own.len()) > MAX_UPLOAD_STREAMS {
+    let Some(check @ ConflictCheck { accounted, keys, own, unheard }) = check else {
+        return Ok(None);
+    };
+    if accounted.len().max(keys.len()).max(own.len()).max(unheard.len()) > MAX_UPLOAD_STREAMS {
         let cause = format!("a list in its check may have {MAX_UPLOAD_STREAMS} items at most");
         return Err(Error::Invalid(cause).into());
     }
@@ -84,7 +86,7 @@ async fn search(
         let (served, head) = (cloud.served(control, &region)?, cloud.region(&region).head().await?);
         // Where it reads the region, receipts tell it of any winner.
         let published = (!device.reads(&region)).then(|| served.clone());
-        let folder = Folder { accounted_slot, own: &own, time_floor };
+        let folder = Folder { accounted_slot, own: &own, time_floor, unheard: &check.unheard };
         for found in served.replay.find_conflicts(&ids, &folder, &head, published).await? {
             let Some((_, key)) = split_capture_id(&found.id) else { continue };
             let (write, has_lost) = (found.write, found.has_lost);

@@ -34,12 +34,12 @@ pub(super) async fn check_witnesses(cloud: &Cloud, witnesses: &[Witness]) -> Ans
 }
 
 /// The standing of a reply that rests on some regions. Each comes with the end of its log and the
-/// highest time of the device's own writes there. None has a slot dated after `latest_slot_ms`.
+/// highest time of the device's own writes there. `dates` has each one's `latest_slot_ms` and `dated_after_ms`.
 pub(super) fn standing<'a>(
     cloud: &Cloud,
     access: &Access,
     regions: impl Iterator<Item = (&'a str, LogPosition, u64)>,
-    latest_slot_ms: u64,
+    dates: impl Iterator<Item = (u64, Option<u64>)> + Clone,
 ) -> Answer<Standing> {
     let gone_back = || ApiError::unavailable("the store has lost the end of a log");
     let (history, device) = (access.control().history().ok_or_else(gone_back)?, access.enrolment());
@@ -55,9 +55,11 @@ pub(super) fn standing<'a>(
         store_ms,
         node_ms: (node_ms.abs_diff(store_ms) > Standing::CLOCKS_AGREE_MS).then_some(node_ms),
         latest_slot_ms: None,
+        dated_after_ms: dates.clone().try_fold(0, |last, (_, ms)| Some(ms?.max(last))),
         drop_first: access.control().drops_first(&access.device),
     };
-    standing.latest_slot_ms = Some(latest_slot_ms).filter(|&ms| ms > standing.calendar_ms());
+    standing.latest_slot_ms =
+        dates.map(|(ms, _)| ms).max().filter(|&ms| ms > standing.calendar_ms());
     let mut regions = Vec::from_iter(regions);
     standing.highest_time = regions.iter().map(|&(.., time)| time).max().unwrap_or(0);
     let most = device.regions.len() + MAX_FORMER_WITNESSES;

@@ -116,8 +116,8 @@ pub(super) async fn answer(
         let position = LogPosition { slot: head.slot, digest: head.digest };
         (region, position, head.state.highest_own_time(&access.device))
     });
-    let latest_slot_ms = head.as_ref().map_or(0, |head| head.state.latest_slot_ms);
-    let standing = standing::standing(cloud, access, end.into_iter(), latest_slot_ms)?;
+    let dates = head.iter().map(|head| (head.state.latest_slot_ms, head.state.dated_after_ms));
+    let standing = standing::standing(cloud, access, end.into_iter(), dates)?;
     let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
     let next_round_ms =
         holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);

@@ -83,6 +83,7 @@ impl Cloud {
             let fault = (end == 0).then(|| lacks_log(&region)).or(short_log(&region, end, reached));
             found.faults.extend(fault.map(|fault| fault.to_string()));
         }
+        found.faults.extend(self.region(&region).verify_conflicts().await?);
         for log in [log_of(&region), editions_of(&region)] {
             found.faults.extend(self.damaged_floors(&log).await?);
         }

@@ -87,6 +87,13 @@ fn directions_that_are_fifty_times_weaker_than_the_rest_keep_recall() {
     assert_recall(&along_weak_directions(Region::imported, 50.0));
 }
 
+/// An open bug: see journal/bugs/open-weak-directions-by-upserts.md.
+#[test]
+#[should_panic(expected = "recall is only")]
+fn directions_that_are_fifty_times_weaker_keep_recall_in_a_region_that_upserts_fill() {
+    assert_recall(&along_weak_directions(Region::published, 50.0));
+}
+
 /// A record's category is this `share` of its length.
 fn with_a_category(coder: Coder, metric: Metric, share: f32, query_weight: f32) -> Outcome {
     let mut vectors = nested(&[0.0; DIM], &[(2100, 1.0)], &mut seeded(21));

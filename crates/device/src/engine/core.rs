@@ -129,6 +129,10 @@ impl Tablet for Core {
         self.context.table.lock().note_others(standing, slots, statuses);
     }
 
+    fn ask_again(&self) {
+        self.context.table.lock().ask_again();
+    }
+
     fn is_check_due(&self) -> bool {
         self.context.table.lock().is_check_due()
     }

@@ -94,9 +94,9 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         )));
     }
     let has_receipts = receipts_through >= version || !needs_receipts(core, region, bundle);
-    if cursor.should_start_over(&bundle.step().target) {
-        region.forget_version()?;
-    } else if !has_receipts && held.is_some() {
+    let target = &bundle.step().target;
+    let starts_over = cursor.should_start_over(target) && region.forget_version(target.count)?;
+    if !starts_over && !has_receipts && held.is_some() {
         return Ok(());
     }
     note_times(core, bundle);

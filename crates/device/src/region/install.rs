@@ -101,9 +101,16 @@ impl Region {
         self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?.begin(step)
     }
 
-    /// See [`Replica::forget_version`].
-    pub fn forget_version(&self) -> Result<()> {
-        self.change_replica(opened(&mut self.replica.lock())?, Replica::forget_version)
+    /// See [`Replica::forget_version`]. A version with records stays unless the disk has ample room for
+    /// `count`, as their deletes wait for the end of a first download.
+    pub fn forget_version(&self, count: u64) -> Result<bool> {
+        let mut replica = self.replica.lock();
+        let replica = opened(&mut replica)?;
+        let ample_bytes = count.saturating_mul(2 * self.context.collection.dim as u64 + 256);
+        if replica.view().snapshot.count() > 0 && self.context.reserve.admit(ample_bytes).is_err() {
+            return Ok(false);
+        }
+        self.change_replica(replica, Replica::forget_version).map(|()| true)
     }
 
     pub fn abandon(&self) {
@@ -189,7 +196,11 @@ impl Region {
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
         let held = manifest.filter(|it| it.version == version).map(Manifest::held);
         let (store_ms, home) = (state.table.clock.now.store_ms, state.home_mut());
-        (home.facts.edit_lazily().in_step_ms, home.is_stuck) = (Some(store_ms), false);
+        home.is_stuck = false;
+        // That would let the adds in doubt expire.
+        if home.doubts(cellsync_protocol::v2::Doubt::IsHeld).next().is_none() {
+            home.facts.edit_lazily().in_step_ms = Some(store_ms);
+        }
         let is_behind = home.facts.receipts_through < version;
         if is_behind {
             home.facts.edit().receipts_through = version;

@@ -54,9 +54,9 @@ impl cellsync_sync::Region for Region {
         self.state().home_mut().note_head(head);
     }
 
-    fn forget_version(&self) -> bool {
+    fn forget_version(&self, count: u64) -> bool {
         // An ordinary step can draw on the reserve, so a full disk still gets its receipts.
-        !self.context.reserve.is_short() && Region::forget_version(self).is_ok()
+        !self.context.reserve.is_short() && Region::forget_version(self, count).unwrap_or(false)
     }
 
     fn note_stuck(&self) {
@@ -116,7 +116,13 @@ impl cellsync_sync::Region for Region {
     }
 
     fn has_doubts(&self, doubt: v2::Doubt) -> bool {
-        self.state().home().doubts(doubt).next().is_some()
+        let state = self.state();
+        let is_put_off = doubt == v2::Doubt::IsHeld && state.home().are_doubts_put_off;
+        !is_put_off && state.home().doubts(doubt).next().is_some()
+    }
+
+    fn put_off_doubts(&self) {
+        self.state().home_mut().are_doubts_put_off = true;
     }
 
     fn doubts(

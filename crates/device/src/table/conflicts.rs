@@ -49,11 +49,25 @@ impl Table {
         for (numbers, stream) in self.logs().flat_map(|(_, log)| log.streams.iter()) {
             lasts.entry(stream.id).and_modify(|it| *it = (stream.seqs(numbers).end - 1).max(*it));
         }
-        if !is_quiet || statuses.iter().any(|(id, it)| it.logged.last() > Some(lasts[id])) {
+        let has_unheard = self.logs().any(|(_, log)| {
+            let slots = log.unconfirmed.iter().flat_map(|it| log.within(it.clone()));
+            let mut old = slots.take_while(|it| log.time_of(it) <= self.heard.time_floor);
+            old.any(|it| self.is_unheard(log, it))
+        });
+        if !is_quiet
+            || has_unheard
+            || statuses.iter().any(|(id, it)| it.logged.last() > Some(lasts[id]))
+        {
             self.doubt(statuses);
         } else if self.heard.unchecked.is_empty() {
             standing.witnesses.iter().for_each(|witness| self.account(witness));
         }
+    }
+
+    /// Whether a write loses to the back office's since a lossy restore, though it may be no resend.
+    fn is_unheard(&self, log: &Writes, slot: &Slot) -> bool {
+        (1..=self.heard.time_floor).contains(&log.time_of(slot))
+            && Some(slot.time) > self.heard.last_lost
     }
 
     /// Notes as unchecked the writes that `statuses` are about to confirm.
@@ -68,6 +82,12 @@ impl Table {
         for (stream, seqs) in doubted {
             self.heard.edit().unchecked.entry(stream).or_default().insert(seqs);
         }
+    }
+
+    /// See [`cellsync_sync::Tablet::ask_again`].
+    pub fn ask_again(&mut self) {
+        self.is_check_put_off = false;
+        self.homes.values_mut().for_each(|home| home.are_doubts_put_off = false);
     }
 
     pub fn is_check_due(&self) -> bool {
@@ -85,8 +105,10 @@ impl Table {
     /// A check of some `writes`, which have these `keys`.
     pub fn check_of(&self, writes: &[WriteId], keys: Vec<String>) -> ConflictCheck {
         let (mut hashes, mut homes) = (BTreeSet::new(), BTreeSet::new());
-        for (log, _, slots) in writes.iter().filter_map(|&write| self.run_from(write)) {
+        let mut unheard = Vec::new();
+        for (log, writes, slots) in writes.iter().filter_map(|&write| self.run_from(write)) {
             hashes.insert(slots[0].key);
+            unheard.extend(self.is_unheard(writes, &slots[0]).then(|| writes.write_id(&slots[0])));
             homes.insert(log.home().map(str::to_owned));
         }
         let mut own = BTreeMap::new();
@@ -106,6 +128,7 @@ impl Table {
         ConflictCheck {
             accounted: accounted.take(MAX_UPLOAD_STREAMS).collect(),
             keys,
+            unheard,
             own: own.into_iter().rev().take(MAX_UPLOAD_STREAMS).map(|(_, write)| write).collect(),
         }
     }

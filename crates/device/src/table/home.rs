@@ -40,6 +40,8 @@ pub struct Home {
     pub(super) doubts_until: Option<u64>,
     /// Whether a download has failed on the device since the region was last in step.
     pub is_stuck: bool,
+    /// Whether the last node that was asked couldn't say which of the ended adds are held.
+    pub are_doubts_put_off: bool,
     /// What searches have yet to be shown.
     pub news: News,
     /// Bytes of the log that may have become free since the last expiry.

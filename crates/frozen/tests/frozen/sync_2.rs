@@ -58,6 +58,7 @@ impl Meaning {
     fn take_variable_parts(&mut self, standing: &mut Standing) {
         self.witnesses.append(&mut standing.witnesses);
         (standing.store_ms, standing.node_ms, standing.latest_slot_ms) = (0, None, None);
+        standing.dated_after_ms = None;
     }
 }
 

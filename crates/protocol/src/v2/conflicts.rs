@@ -18,6 +18,9 @@ pub struct ConflictCheck {
     /// The folder's last write to those keys in each of its streams. Any other write is not its own.
     #[n(2)]
     pub own: Vec<WriteId>,
+    /// Its writes to those keys that are older than a lossy restore, and that no lost history had confirmed.
+    #[cbor(n(3), default)]
+    pub unheard: Vec<WriteId>,
 }
 
 /// A write that was logged after another to its id, which its folder didn't know of.

@@ -85,13 +85,17 @@ pub struct Standing {
     /// The latest date of any slot in the regions of `witnesses`, if a calendar has run ahead of this node's.
     #[n(9)]
     pub latest_slot_ms: Option<u64>,
+    /// [`Standing::calendar_ms`] bounds the dates of only the slots from after this time of the store.
+    /// Release 0.4.0 names none, and its replies bound no slot.
+    #[n(10)]
+    pub dated_after_ms: Option<u64>,
 }
 
 impl Standing {
     /// A calendar that is this close to the store's time tells a device nothing more.
     pub const CLOCKS_AGREE_MS: u64 = 500;
 
-    /// The node's calendar, or later. No slot that the reply rests on has a later date.
+    /// The node's calendar, or later. No slot after `dated_after_ms` that the reply rests on has a later date.
     pub fn calendar_ms(&self) -> u64 {
         let agreed = self.store_ms.saturating_add(Self::CLOCKS_AGREE_MS);
         self.latest_slot_ms.or(self.node_ms).unwrap_or(agreed)

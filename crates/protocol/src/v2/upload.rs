@@ -86,6 +86,10 @@ pub struct Resent {
     #[n(5)]
     #[serde(default)]
     pub calendar_ms: Option<u64>,
+    /// The highest [`Standing::dated_after_ms`] up to that reply. It comes with `calendar_ms`.
+    #[n(6)]
+    #[serde(default)]
+    pub dated_after_ms: Option<u64>,
 }
 
 /// How far the writes that an open made before its survey were moved. A right calendar's move by 1.

@@ -46,6 +46,8 @@ struct Folder {
     overruled: u64,
     /// All that it may have heard of before its `unsynced` writes. A poll may be held past its sync.
     may_have_heard: WriteSet,
+    /// The bytes of replies that its open had received by then.
+    received_bytes: u64,
 }
 
 struct Race<'a> {
@@ -99,9 +101,13 @@ impl Race<'_> {
         let sim = self.run.world.sim.clone();
         // Calendars can't order two writes of one millisecond.
         tokio::time::sleep(Duration::from_millis(1)).await;
-        for folder in self.folders.iter_mut().filter(|it| it.has_surveyed && it.unsynced.is_empty())
-        {
-            folder.may_have_heard = self.order.logged();
+        for (folder, tablet) in self.folders.iter_mut().zip(&mut self.run.tablets) {
+            if folder.has_surveyed && folder.unsynced.is_empty() {
+                let received_bytes = tablet.healthy_engine()?.status().received_bytes;
+                if std::mem::replace(&mut folder.received_bytes, received_bytes) != received_bytes {
+                    folder.may_have_heard = self.order.logged();
+                }
+            }
         }
         let copy = sim.range(0..self.folders.len() as u64) as usize;
         let (tablet, folder) = (&mut self.run.tablets[copy], &mut self.folders[copy]);
@@ -311,7 +317,24 @@ impl Race<'_> {
         );
         for (id, &(write, home)) in &last_new {
             self.check_is_listed(copy, (id, write, home), &status.conflicts).await?;
+            for Conflict { region, has_lost, .. } in
+                status.conflicts.iter().filter(|it| it.id == *id)
+            {
+                let (record, own) = (cloud[&**region].get(id).copied(), self.order.get(write).1);
+                // A delete may have lost to another, and a capture to its own copy.
+                ensure!(*has_lost || record == own, "{id} has lost, and is listed as the winner");
+                let mut others = self.order.logged();
+                others.retain(|it| {
+                    !self.folders[copy].writes.contains_key(it) && self.order.get(*it).0 == id
+                });
+                ensure!(!others.is_empty(), "{id} is listed, though nobody else has written it");
+                let may_have_lost = others.iter().any(|&it| self.order.get(it).1 == record);
+                ensure!(!has_lost || may_have_lost, "{id} has won, and is listed as the loser");
+            }
         }
+        let folder = &mut self.folders[copy];
+        (folder.may_have_heard, folder.received_bytes) =
+            (self.order.logged(), status.received_bytes);
         Ok(())
     }
 

@@ -245,6 +245,14 @@ impl Cloud {
                 region.common = Some(end.slot);
             }
             Box::pin(self.salvage(&region, lost, false, report)).await?;
+            let slots = region.head.state.deleted_slot..=region.head.slot;
+            let faults =
+                Box::pin(own.carry_conflicts(&region.log, slots, region.first_salvaged)).await?;
+            // They hold no write, so they are reported and stop nothing.
+            report
+                .carried
+                .faults
+                .extend(faults.into_iter().map(|it| format!("the listing of a conflict: {it}")));
             if region.graft.is_none() && !region.promoted.is_empty() {
                 let head = own.head().await?;
                 if let Some(place) = self.first_held(&region.name, &head, &region.promoted).await? {

@@ -45,37 +45,74 @@ impl Cloud {
     }
 
     /// Mends a store that may be in use. As the `backup` has what was erased since, it takes only
-    /// what `verify` blames, and what a log lacks from its floor on.
-    pub async fn repair_from(&self, backup: &Cloud) -> Result<()> {
+    /// what `verify` blames, and what a log lacks from its floor on. It returns its warnings.
+    pub async fn repair_from(&self, backup: &Cloud) -> Result<Vec<String>> {
         self.check_is_other_store_of_this_cloud(backup).await?;
-        let restored = async |cloud: &Cloud| {
-            let tip = unless_damaged(cloud.control.refresh().await)?;
-            Result::Ok(tip.map(|tip| tip.state.restored_version()))
-        };
-        if restored(self).await?.zip(restored(backup).await?).is_some_and(|(own, it)| own != it) {
-            let refusal = "one of the two stores has been restored since the backup was made, so \
-                           their slots may differ: give a newer backup, or restore this one";
-            return Err(Error::Conflict(refusal.into()));
-        }
+        Box::pin(self.check_shares_history(backup)).await?;
         if Box::pin(self.verify()).await?.faults.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let mut copies = BTreeSet::new();
+        let (mut copies, mut extended) = (BTreeSet::new(), BTreeSet::new());
         for folder in FOLDERS.map(Path::from) {
             let own = self.paths_in(&folder).await?;
             for path in backup.paths_in(&folder).await? {
                 // A log's floors are listed before its slots.
-                if !own.contains(&path)
-                    && (backup.is_start_of_log(&path, &own).await?
-                        || is_hole(&path, &own) && self.is_uncollected(&path).await?)
-                {
+                if !own.contains(&path) && self.lacks(&path, &own, backup).await? {
                     self.context.store.copy_from(&backup.context.store, [path.clone()]).await?;
+                    extended.extend(log_that_starts_after(&path, &own));
                 }
                 copies.insert(path);
             }
         }
         self.take_published_slots(backup).await?;
-        self.replace_blamed(backup, copies).await.map(drop)
+        self.replace_blamed(backup, copies).await?;
+        let warning = |log| {
+            format!(
+                "the first slots of {log} were taken from the backup. If it was the log's floor that \
+                 was lost, they have erased records: let a node run for a day before the next backup"
+            )
+        };
+        Ok(extended.into_iter().map(warning).collect())
+    }
+
+    /// Refuses a `backup` of another history. A damaged control log is read as the backup would mend it.
+    async fn check_shares_history(&self, backup: &Cloud) -> Result<()> {
+        let Some(theirs) = unless_damaged(backup.control.refresh().await)? else { return Ok(()) };
+        let mut own = unless_damaged(self.control.refresh().await)?;
+        if own.is_none() {
+            let (store, folder) = (&self.context.store, Path::from("control"));
+            let (paths, mut tried) = (self.paths_in(&folder).await?, BTreeMap::new());
+            for path in backup.paths_in(&folder).await? {
+                let is_wanted = match store.get(&path).await? {
+                    Some(bytes) => stored::digest(&path, &bytes).is_err(),
+                    // Checkpoints are found by a listing, which no trial changes.
+                    None if path.as_ref().contains("/checkpoints/") => false,
+                    None => self.lacks(&path, &paths, backup).await?,
+                };
+                if is_wanted {
+                    tried.extend(backup.context.store.get(&path).await?.map(|it| (path, it)));
+                }
+            }
+            if tried.is_empty() {
+                return Ok(());
+            }
+            let trial = store.trying(tried, Box::pin(self.control.verify(|_| Vec::new())));
+            own = unless_damaged(trial.await)?.map(|(tip, _)| tip);
+        }
+        let cause = match own.map(|tip| tip.state.restored_version()) {
+            Some(own) if own == theirs.state.restored_version() => return Ok(()),
+            Some(_) => "one of the two stores has been restored since the backup was made",
+            None => "the backup doesn't mend the control log, and may be from before a restore",
+        };
+        Err(Error::Conflict(format!(
+            "{cause}, so their slots may differ: give a newer backup, or restore this one"
+        )))
+    }
+
+    /// Whether a log needs the `backup`'s object at `path`, which is not among this store's `own`.
+    async fn lacks(&self, path: &Path, own: &BTreeSet<Path>, backup: &Cloud) -> Result<bool> {
+        Ok(backup.is_start_of_log(path, own).await?
+            || is_hole(path, own) && self.is_uncollected(path).await?)
     }
 
     async fn is_uncollected(&self, slot: &Path) -> Result<bool> {
@@ -171,6 +208,13 @@ fn has_unique_name(path: &Path) -> bool {
     let path = path.as_ref();
     let is_in = |folder| path.rsplit('/').nth(1) == Some(folder);
     path.starts_with("uploads/") || ["blobs", "staged", "stripes"].into_iter().any(is_in)
+}
+
+/// The log of a `slot` that comes before all of the store's `own`. A lost floor looks just like its loss.
+fn log_that_starts_after(slot: &Path, own: &BTreeSet<Path>) -> Option<String> {
+    let (log, _) = slot.as_ref().rsplit_once("/slots/")?;
+    let first = numbered(&format!("{log}/slots").into(), 0);
+    own.range(first..slot.clone()).next().is_none().then(|| log.to_owned())
 }
 
 /// Whether `path` is a slot that is missing before one of the store's `own`.

@@ -7,7 +7,7 @@ use super::*;
 use crate::link::carries_writes;
 
 /// The ids that the back office is shown.
-async fn listed(site: &Site, region: &str) -> Vec<String> {
+pub async fn listed(site: &Site, region: &str) -> Vec<String> {
     let page = site.call("GET", &format!("regions/{region}/conflicts"), Value::Null).await;
     assert!(page["next"].is_null());
     page["conflicts"]
@@ -19,27 +19,28 @@ async fn listed(site: &Site, region: &str) -> Vec<String> {
 }
 
 /// The ids that the app is shown, each with whether its write has lost.
-fn shown(tablet: &Tablet) -> Vec<(String, bool)> {
+pub fn shown(tablet: &Tablet) -> Vec<(String, bool)> {
     tablet.engine.status().conflicts.into_iter().map(|it| (it.id, it.has_lost)).collect()
 }
 
-/// `tablet` has sent the second of two writes to `t/100`, of which the later captured `later`. Either
-/// that has won, or the conflict is listed for both sides and the capture can be read.
+/// `tablet` has sent the second of two writes to `t/100`, of which the later captured `later`. The conflict
+/// is listed for both sides whichever has won, that capture can be read, and both show only the winner.
 pub async fn assert_later_wins_or_is_listed(
     site: &Site,
     tablet: &Tablet,
     later: u64,
     is_own: bool,
 ) {
-    if own(tablet).contains(&later) {
-        return;
-    }
-    assert_eq!(shown(tablet), [("t/100".into(), is_own)], "the app isn't told");
-    assert_eq!(listed(site, "r").await, ["t/100"], "the back office isn't told");
     let asked = json!({"ids": ["t/100"], "writes": true});
-    let found = site.call("POST", "regions/r/captures/lookup", asked).await;
-    let (_winner, losers) = found["ids"][0]["writes"].as_array().unwrap().split_last().unwrap();
-    assert!(losers.iter().any(|it| it["payload"] == later), "the loser can't be read");
+    let found = &site.call("POST", "regions/r/captures/lookup", asked).await["ids"][0];
+    let writes = found["writes"].as_array().unwrap();
+    assert!(writes.iter().any(|it| it["payload"] == later), "the later write can't be read");
+    let winner = writes.last().unwrap()["payload"].as_u64();
+    let has_lost = is_own != (winner == Some(later));
+    assert_eq!(shown(tablet), [("t/100".into(), has_lost)], "the app isn't told");
+    assert_eq!(listed(site, "r").await, ["t/100"], "the back office isn't told");
+    assert_eq!(found["payload"].as_u64(), winner, "the cloud has another record");
+    assert_eq!(&own(tablet) - &set([99]), set(winner), "the tablet has another record");
 }
 
 /// A tablet with an unsent capture, and a spare that has since sent another of that key.

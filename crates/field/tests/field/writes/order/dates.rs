@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::conflicts::assert_later_wins_or_is_listed;
+use super::conflicts::{assert_later_wins_or_is_listed, listed, shown};
 use super::*;
 use crate::link::carries_writes;
 
@@ -153,7 +153,21 @@ async fn an_earlier_opens_unsent_corrections_beat_the_back_offices_writes_after_
     correct_offline_across_a_lossy_restore(true).await;
 }
 
+/// The resend of 102 loses to a repeated delete, which is no conflict.
+#[tokio::test(start_paused = true)]
+async fn an_earlier_opens_unsent_corrections_are_listed_if_they_lose_after_a_lossy_restore() {
+    let (site, tablet) = write_on_both_sides_of_a_lossy_restore(true).await;
+    let ids = ["t/100", "t/101"].map(String::from);
+    assert_eq!(BTreeSet::from_iter(listed(&site, "r").await), ids.clone().into());
+    assert_eq!(BTreeSet::from_iter(shown(&tablet)), ids.map(|id| (id, true)).into());
+}
+
 async fn correct_offline_across_a_lossy_restore(restarts: bool) {
+    let (_site, tablet) = write_on_both_sides_of_a_lossy_restore(restarts).await;
+    assert_eq!(own(&tablet), set([200]), "the unsent writes have lost");
+}
+
+async fn write_on_both_sides_of_a_lossy_restore(restarts: bool) -> (Site, Tablet) {
     let mut site = Site::new("share").await;
     let mut tablet = site.tablet().await;
     tablet.add([100, 101]);
@@ -173,7 +187,7 @@ async fn correct_offline_across_a_lossy_restore(restarts: bool) {
     site.delete(&["t/100", "t/102"]).await;
     site.upsert("r", [("t/101".into(), 201)]).await;
     tablet.sync().await;
-    assert_eq!(own(&tablet), set([200]), "the unsent writes have lost");
+    (site, tablet)
 }
 
 #[tokio::test(start_paused = true)]

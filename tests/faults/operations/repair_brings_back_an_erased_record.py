@@ -1,0 +1,62 @@
+"""A record is deleted and erased. The log then loses its floor, and the store is repaired from a
+backup from before the erasure. That looks like a log that has lost its first slots, so they are
+copied back, with the erased record. That once happened in silence. Needs faketime.
+
+Right: the repair warns of it, and a running node erases the record again within a day. CONTROL=1
+updates the backup after the erasure, so nothing comes back and there is no warning.
+"""
+
+import os
+import time
+
+from boots import close, faketime_library
+from bucket import attempt, node_on, staged, vectors
+
+SECRET = "erase-this-record"
+
+
+def holders(store):
+    files = (it for it in store.rglob("*") if it.is_file())
+    return [str(it.relative_to(store)) for it in files if SECRET.encode() in it.read_bytes()]
+
+
+def main(rig, _):
+    store, backup, clock = rig.dir / "live", rig.dir / "backup", rig.dir / "clock"
+    steps = iter(range(1, 200))
+
+    def pass_half_a_day():
+        (rig.dir / "next").write_text(f"+{next(steps) * 43200}\n")
+        (rig.dir / "next").replace(clock)
+        time.sleep(1.1)
+
+    clock.write_text("+0\n")
+    rig.env |= {
+        "LD_PRELOAD": faketime_library(),
+        "FAKETIME_TIMESTAMP_FILE": str(clock),
+        "FAKETIME_NO_CACHE": "1",
+        "FAKETIME_DISABLE_SHM": "1",
+    }
+    node = node_on(rig, store, "--retention-days", "7")
+    node.upsert("r", [SECRET], vectors(1)), node.delete("r", [SECRET])
+    node.upsert("r", ["a"], vectors(1))
+    rig.cli("backup", "--store", store, backup)
+    while not (floors := sorted(store.glob("regions/r/floors/" + "?" * 16))):
+        pass_half_a_day()
+    pass_half_a_day(), close(node)
+    assert not holders(store)
+    if os.environ.get("CONTROL"):
+        rig.cli("backup", "--store", store, backup)
+    floors[-1].unlink()
+    status, said = attempt(rig, "verify", "--store", store, "--repair-from", backup)
+    print(status, said)
+    print("the erased record is in", back := holders(store))
+    node.start()
+    halves = 0
+    while holders(store) and halves < 2:
+        pass_half_a_day(), time.sleep(5)
+        halves += 1
+    print(f"after {halves / 2} more days it is in {holders(store)}")
+    return bool(status or holders(store)) or bool(back) != ("erased records" in said)
+
+
+staged(main)

@@ -3,6 +3,7 @@
 //! A slow link delivers an upload in some twenty packets, and waking for each costs more than their
 //! bytes do. A stream states each upload's length, so the kernel can gather it and delay nothing.
 
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -101,6 +102,11 @@ impl Socket {
         let record = has_tls.then(PartialRecord::default);
         let state = State { tcp, record, awaited: None, is_asleep: false, low_water: 1 };
         Socket(Arc::new(Mutex::new(state)))
+    }
+
+    /// Like a read, but it leaves the bytes for the next.
+    pub async fn peek(&self, bytes: &mut [u8]) -> io::Result<usize> {
+        poll_fn(|context| self.0.lock().tcp.poll_peek(context, &mut ReadBuf::new(bytes))).await
     }
 
     pub fn gatherer(&self) -> Gatherer {

@@ -87,7 +87,9 @@ pub(super) async fn serve(
         }
     });
     match tls {
-        Some(tls) => server.acceptor(Limit(tls)).serve(service).await,
+        Some(tls) => {
+            server.acceptor(Gather { then: Limit(tls), has_tls: true }).serve(service).await
+        }
         None => {
             let plain = Gather { then: Limit(DefaultAcceptor), has_tls: false };
             server.acceptor(plain).serve(service).await

@@ -209,7 +209,8 @@ impl Transport for RadioTransport {
     }
 
     fn reconnect(&self) {
-        *self.idle.lock() = Arc::default();
+        // Requests under way still hold the old pool, which a tablet's HTTP library closes at once.
+        std::mem::take(&mut *self.idle.lock()).close_all();
     }
 }
 

@@ -8,13 +8,13 @@ use axum_server::accept::Accept;
 use axum_server::tls_rustls::RustlsConfig;
 use futures::future::BoxFuture;
 use rustls::server::Acceptor;
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use crate::admission::HandshakeQueue;
 use crate::serve::tls::allow_ticket;
+use crate::socket::Socket;
 
 /// How long a client has for each of its two messages.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -30,8 +30,7 @@ impl Handshakes {
         Handshakes { config, queue }
     }
 
-    async fn shake(self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        socket.set_nodelay(true)?;
+    async fn shake(self, socket: Socket) -> io::Result<TlsStream<Socket>> {
         let hello =
             timeout(PATIENCE, LazyConfigAcceptor::new(Acceptor::default(), socket)).await??;
         // Nodes and browsers offer HTTP/2, and are few.
@@ -54,18 +53,18 @@ impl Handshakes {
 }
 
 /// Resolves once a client that has sent only its hello gives up.
-async fn closed(socket: &TcpStream) {
+async fn closed(socket: &Socket) {
     if socket.peek(&mut [0]).await.is_ok_and(|bytes| bytes > 0) {
         std::future::pending().await
     }
 }
 
-impl<S: Send + 'static> Accept<TcpStream, S> for Handshakes {
-    type Stream = TlsStream<TcpStream>;
+impl<S: Send + 'static> Accept<Socket, S> for Handshakes {
+    type Stream = TlsStream<Socket>;
     type Service = S;
     type Future = BoxFuture<'static, io::Result<(Self::Stream, S)>>;
 
-    fn accept(&self, socket: TcpStream, service: S) -> Self::Future {
+    fn accept(&self, socket: Socket, service: S) -> Self::Future {
         let handshake = self.clone().shake(socket);
         Box::pin(async move { Ok((handshake.await?, service)) })
     }
@@ -81,7 +80,7 @@ mod tests {
     use rustls::sign::CertifiedKey;
     use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig};
     use tokio::io::AsyncWriteExt;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 
@@ -97,7 +96,7 @@ mod tests {
     }
 
     /// Both ends of a connection on which a hello that names `protocols` has arrived.
-    async fn after_hello(protocols: &[&[u8]]) -> (TcpStream, TcpStream) {
+    async fn after_hello(protocols: &[&[u8]]) -> (TcpStream, Socket) {
         let config = ClientConfig::builder_with_provider(default_provider().into());
         let config = config.with_safe_default_protocol_versions().unwrap();
         let mut config =
@@ -110,7 +109,7 @@ mod tests {
         client.write_all(&hello).await.unwrap();
         let (server, _) = listener.accept().await.unwrap();
         while server.peek(&mut hello).await.unwrap() < hello.len() {}
-        (client, server)
+        (client, Socket::new(server, true))
     }
 
     /// How many of ten clients get a handshake at once from a node whose turns are all taken.

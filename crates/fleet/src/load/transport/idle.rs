@@ -29,6 +29,10 @@ struct Idle {
 }
 
 impl Pool {
+    pub fn close_all(&self) {
+        self.0.lock().clear();
+    }
+
     pub fn put(&self, connection: Connection) {
         let connection = Arc::new(Mutex::new(Some(connection)));
         let watched = connection.clone();

@@ -26,7 +26,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [links](links.md), [walks](walks.md) | Links between rows were built twice, and lost to their costs. |
 | [search-threads](search-threads.md) | Long scans are cut into shards that stay on their cores, and the caller never waits for a helper to wake. |
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
-| [leaf-hints](leaf-hints.md) | A bundle carries the cloud's leaves, and a first download makes its own before it claims a version. |
+| [leaves-from-cells](leaves-from-cells.md) | Each cell is clustered alone, so a first download needs no rebuild. That ended [hints](leaf-hints.md), second copies and block centroids. |
 | [filters](filters.md) | Filters are answered from an inverted index, without parsing JSON. |
 | [odd-records-in-the-encoder](odd-records-in-the-encoder.md) | The encoder finds odd records in their cell, however they arrive. |
 | [scattered-shells](scattered-shells.md) | What a scattered shell loses, and why no free rule was found to mend it. |
@@ -115,6 +115,8 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [peer-comparison](peer-comparison.md) | Each peer is given its best settings. |
 | [light-clients](light-clients.md) | The load test's clients run a tablet's own sync. |
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
+| [gathering-uploads](gathering-uploads.md) | A node wakes once for an upload, and keeps little for a slow link. |
+| [sharing-the-stores-reads](sharing-the-stores-reads.md) | Polls share commits, and writers check witnesses. |
 | [whole-fleet](whole-fleet.md) | Why two shift changes of 40,000 clients missed their targets. |
 | [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |
 | [helpers-in-the-way](helpers-in-the-way.md) | A search's threads keep out of its way. |
@@ -137,6 +139,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [Stopping by proof](stopping-by-proof.md)
 - [Each open is dated once](dating-opens.md)
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
+- [The whole fleet on one machine](the-fleet-on-one-machine.md)
 - [A model of random restores](a-model-of-restores.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [The promise check after 0.3.0](promise-check-after-0-3-0.md)
@@ -146,3 +149,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 
 - [Listing conflicts](listing-conflicts.md)
 - [Repairing a store from a backup](repair-from-a-backup.md)
+- [Searching by bit planes](bit-planes.md)
+- [Full codes under a memory cap](codes-under-a-cap.md)
+- [The kernels for bit planes](plane-kernels.md)
+- [How many disagreements a test by planes allows](plane-table.md)

@@ -769,3 +769,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 
 - [A failed sync left a hole in one file of the journal](failed-sync-left-a-hole-in-the-journal.md)
 - [A read from a folder store slowed with its log](folder-store-read-slowed-with-its-log.md)
+- [A tablet's check for conflicts was refused as too old](check-for-conflicts-was-refused.md)
+- [`verify` and a whole restore passed over the list of conflicts](conflicts-were-left-out-of-restores.md)
+- [A first search in the background fixed the helpers for good](first-search-fixed-the-helpers.md)
+- [One sync at a node of 0.4.0 ended a tablet's questions](old-nodes-ended-a-tablets-questions.md)
+- [Open: saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
+- [Open: very weak directions lose recall in a region that upserts fill](open-weak-directions-by-upserts.md)
+- [A repair brought erased records back in silence](repair-brought-back-erased-records.md)
+- [A repair took a control slot of another history](repair-took-another-historys-slot.md)

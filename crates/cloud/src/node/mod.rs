@@ -145,7 +145,7 @@ impl Node {
 
     /// Does to this node's store what [`StoreAt::repair_from`](crate::StoreAt::repair_from) does.
     pub async fn repair_from(&self, backup: Arc<dyn ObjectStore>) -> Result<()> {
-        self.cloud.repair_from(&self.view_of(backup).await?).await
+        self.cloud.repair_from(&self.view_of(backup).await?).await.map(drop)
     }
 
     async fn view_of(&self, other: Arc<dyn ObjectStore>) -> Result<Cloud> {

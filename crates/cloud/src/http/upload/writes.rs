@@ -179,8 +179,8 @@ async fn log_in_regions(
     });
     let ends =
         reports.iter().map(|(region, report)| (*region, report.position, report.highest_own_time));
-    let latest_slot_ms = reports.values().map(|report| report.latest_slot_ms).fold(0, u64::max);
-    let standing = standing::standing(chunk.cloud, access, ends, latest_slot_ms)?;
+    let dates = reports.values().map(|report| (report.latest_slot_ms, report.dated_after_ms));
+    let standing = standing::standing(chunk.cloud, access, ends, dates)?;
     let steady_for_ms = standing.node_ms.map(|_| chunk.cloud.context.clock.steady_for_ms());
     // Only a floor takes the back office above the device's own times, and a later restore may have moved it.
     let is_at_floor = |report: &RegionReport| {

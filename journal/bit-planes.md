@@ -47,8 +47,13 @@ A risk of 1.5% would fit the budget only if the estimate's risk overlapped with 
   But noisy queries went from 44.9 to 54.1 at p99, and random directions from 70.8 to 78.9. It could also make a query a sixth slower than a plain scan, so it went.
 - **A line's groups should be alike,** since they share one number of planes. If each group had its own number, fault notes would cost only 5% less.
 
+## Tests
+
+`tests/search/planes.rs` has small seeded copies of the sets that were made to defeat the test. They don't notice a least cosine that is 0.1 too high, since groups and early limits leave that much slack. The table has sharper tests of its own.
+Among a million rows with rare traits, and with ten hits in far leaves that barely beat ten decoys, every kind had a recall of 0.994 or more.
+
 ## What is left
 
-- Centroids and groups are 6.3 MB of every query with leaves of 190 rows. Larger leaves cut that. Four-bit centroids would blur the survivors' estimates.
+- Centroids and groups are 6.3 MB of every query with leaves of 190 rows. With 4,200 larger leaves they are 2.9 MB, and fault notes read 13.9 / 20.1. Four-bit centroids would blur the survivors' estimates.
 - Under l2 the same texts read 21.5 / 32.5 for fault notes. A row's product with its centroid is then only estimated, and a group takes the least of 32 estimates. Grouping rows by that too should recover some.
 - Noisy queries and random directions have poor tenth hits, and so need low cosines. Nothing here changes that.

@@ -77,7 +77,7 @@ impl Subjects {
     fn at_the_limit(&mut self, near: usize, copies: usize) -> Vectors {
         let (queries, far) = (self.draw(QUERIES), 10 - near);
         for query in &queries {
-            let score = self.source.0.random_range(0.6..0.68);
+            let score = self.source.0.random_range(0.52..0.56);
             let [close, decoys] = [near, far].map(|count| self.beside(query, count));
             let hits = self.draw(far / copies).into_iter().flat_map(|hit| vec![hit; copies]);
             self.plant(query, 0.95, &close);
@@ -157,6 +157,20 @@ fn hits_at_the_limit_and_rare_traits_are_found_from_few_whole_codes() {
     let set = ties(WIDE);
     for metric in [Metric::Cosine, Metric::L2, Metric::Dot] {
         assert!(assert_kinds(metric, &set) < 0.15, "{metric}");
+    }
+}
+
+/// So small an index takes a risk of 0.2%, and these hits are far likelier to be dropped than most.
+#[test]
+fn planes_drop_hardly_more_hits_at_the_limit_than_their_risk() {
+    let mut subjects = Subjects::new(WIDE);
+    let queries = Vec::from_iter((0..4).flat_map(|_| subjects.at_the_limit(0, 1)));
+    for metric in [Metric::Cosine, Metric::L2] {
+        let mut model = settled(metric, &subjects.rows);
+        let with_planes = model.measure(&queries, 10).0;
+        model.reopen();
+        let loss = model.measure(&queries, 10).0 - with_planes;
+        assert!(loss <= 0.004, "{metric}: {loss}");
     }
 }
 

@@ -1,11 +1,9 @@
-# At twice their capacity over TLS, nodes confirm under 80% of it
+# Overloaded nodes take minutes to reach their capacity
 
-**How it shows.** [Two runs](../../docs/benchmarks.md#many-clients) on two nodes that shared one core confirmed 32 to 72% of what that core can.
+**How it shows.** At five times their capacity, [two nodes](../seats-and-appointments.md#on-real-processes) confirmed an eighth of it in the first minute, and all of it from 90 s on. Later it fell by half. Tablets of 0.4.0 got 70% at best.
 
-**Cause.** It is not proved, and no profile has been taken. One waste is certain: a node that is turning new work away still makes a handshake at once for each tablet of 0.3.0 or later, and then refuses its poll.
+**Cause.** The first minutes go to handshakes, surveys and downloads, which need no seat. The later fall is not explained. A tablet of 0.4.0 takes each refusal for a poor link, and sends short uploads.
 
-**What was tried.** [The design](../tls-under-overload.md) tried having those tablets wait in the queue too, as those of 0.2.0 do. That lost a fifth or more of what was confirmed, since a hello doesn't show whether a drain under way or new work will follow.
-Nothing has been tried since.
+**What was tried.** Seats ended the refusals of polls, and the handshakes that were spent on those. With no queue of handshakes, or with a shorter one, less was confirmed.
 
-**Test.** `a_busy_node_spends_no_handshake_on_tablets_that_it_will_refuse` counts that waste, and is expected to fail. It doesn't show how much of the shortfall is due to it.
-That is a ratio of real processor time, so only the benchmarks' runs on cores of their own can show a fix.
+**Test.** None. It is a ratio of real processor time, so only runs on cores of their own can show a fix.

@@ -103,7 +103,7 @@ fn tls_config(verifier: Verifier, clock: Arc<dyn TimeProvider>) -> ClientConfig 
         .with_no_client_auth();
     tls.resumption = Resumption::store(sessions);
     tls.max_fragment_size = Some(TLS_RECORD_BYTES);
-    // A busy node makes clients that name no protocol wait, as 0.2.0 floods it with handshakes.
+    // A busy node of 0.4.0 makes clients that name no protocol wait.
     tls.alpn_protocols = vec![b"http/1.1".into()];
     tls
 }

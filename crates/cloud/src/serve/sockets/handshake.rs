@@ -36,7 +36,7 @@ impl Handshakes {
             timeout(PATIENCE, LazyConfigAcceptor::new(Acceptor::default(), socket)).await??;
         // Nodes and browsers offer HTTP/2, and are few.
         let must_queue =
-            !hello.client_hello().alpn().is_some_and(|mut all| all.any(|it| it == b"h2"));
+            hello.client_hello().alpn().is_none_or(|mut all| all.all(|it| it != b"h2"));
         let turn = match must_queue {
             true => tokio::select! {
                 biased;

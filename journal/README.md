@@ -137,6 +137,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [One claim on a store](one-claim-on-a-store.md)
 - [Records whose hashes collide](records-that-collide.md)
 - [Stopping by proof](stopping-by-proof.md)
+- [Searching by bit planes](bit-planes.md)
 - [Each open is dated once](dating-opens.md)
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
 - [The whole fleet on one machine](the-fleet-on-one-machine.md)
@@ -153,3 +154,4 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [Full codes under a memory cap](codes-under-a-cap.md)
 - [The kernels for bit planes](plane-kernels.md)
 - [How many disagreements a test by planes allows](plane-table.md)
+- [Seats and appointments](seats-and-appointments.md)

@@ -81,6 +81,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [a-store-that-has-gone-back](a-store-that-has-gone-back.md) | Signed witnesses close a cloud whose store has gone back. |
 | [grafting-a-lost-store](grafting-a-lost-store.md) | A restore grafts the lost logs, and uses no date. |
 | [damaged-blobs](damaged-blobs.md) | A damaged blob is made again, and stops no region. |
+| [seats-and-appointments](seats-and-appointments.md) | One mechanism of admission for overload. |
 | [tls-under-overload](tls-under-overload.md) | TLS on a cloud that is short of processor time. |
 | [own-http-under-s3](own-http-under-s3.md) | The S3 library runs on an HTTP client of our own. |
 | [stored-uploads](stored-uploads.md) | Any node stores an upload, and the region's writer only orders it. |

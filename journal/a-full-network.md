@@ -27,7 +27,7 @@ Unanswered pings don't count, nor do those to or from a starved node. So a dead,
 A node whose link is full gives a writer 15 s instead of 3.5 s, and turns away polls and new drains. Drains under way go on, and each cut ends one, so the load falls until the link has room.
 The node doesn't stand aside, since all of its tablets would then fill the others' links.
 
-**Limits.** One of two nodes [asks the store](bugs/two-nodes-missed-a-full-link.md) whose link is full, and a lone node [does none of this](bugs/open-lone-node-on-a-full-link.md). If two of three nodes are stuck at once, the third waits 15 s for them.
+**Limits.** One of two nodes [asks the store](bugs/two-nodes-missed-a-full-link.md) whose link is full, and a lone node [does none of this](bugs/lone-node-on-a-full-link.md). If two of three nodes are stuck at once, the third waits 15 s for them.
 Machines whose hosts keep them waiting delay pings too, and may be taken for a full link. That [probably happened](whole-fleet.md#on-sixty-machines) in the one large run since.
 
 ## Result

@@ -25,7 +25,7 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [A deleted record under a lost index of originals isn't erased](bugs/erasure-under-a-lost-index.md)
 - [An export of a feed with a corrected capture can't be imported](bugs/feed-export-with-a-correction.md)
 - [The names of former regions fill small syncs](bugs/open-former-regions-fill-small-syncs.md)
-- [A lone node doesn't notice a full link](bugs/open-lone-node-on-a-full-link.md)
+- [A lone node doesn't notice a full link](bugs/lone-node-on-a-full-link.md)
 - [A loser isn't counted if its reply is lost and its folder's later write hides the winner](bugs/loser-behind-a-later-write.md)
 - [A lost edition and a lost blob silently undo a confirmed rollback](bugs/lost-edition-undoes-a-rollback.md)
 - [A move in two steps stops deletes behind a node of 0.3.0](bugs/move-behind-an-old-node.md)

@@ -600,7 +600,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A deleted record under a lost index of originals wasn't erased, even once that was back](erasure-under-a-lost-index.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [Half precision lost vectors whose dimensions have different large offsets](half-precision-with-uneven-offsets.md)
-- [A lone node doesn't notice a full link](open-lone-node-on-a-full-link.md)
+- [A lone node didn't notice a full link](lone-node-on-a-full-link.md)
 - [A loser isn't counted if its reply is lost and its folder's later write hides the winner](loser-behind-a-later-write.md)
 - [A lost newest edition forked a tablet of 0.2.0](lost-edition-forks-an-old-tablet.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
@@ -614,7 +614,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
 - [A record's own content was a conflict if it had no timestamp](same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
-- [At twice their capacity over TLS, nodes confirm under 80% of it](open-tls-at-twice-the-capacity.md)
+- [Overloaded nodes take minutes to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [A folder downloaded before it heard of its copy's date](two-copies-date-one-open.md)
 - [A failed write's id went to the next write](failed-writes-id-was-reused.md)
 - [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)

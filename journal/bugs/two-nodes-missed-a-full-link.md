@@ -8,4 +8,4 @@
 
 **Test.** `one_of_two_nodes_tells_its_own_full_link_from_the_others_and_from_a_slow_store`. It was not tried on a real link that is full.
 
-**Cost.** Two reads a second while those delays last. [Some clouds still can't tell](open-lone-node-on-a-full-link.md).
+**Cost.** Two reads a second while those delays last. [Some clouds still can't tell](lone-node-on-a-full-link.md).

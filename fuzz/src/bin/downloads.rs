@@ -57,7 +57,8 @@ fn pack() -> Vec<u8> {
 
 fn receipts() -> v2::Receipts {
     let (timestamp, vector) = (v2::Timestamp::of_cloud(1), Some(v2::VectorHash(2)));
-    let receipts = vec![v2::Receipt::Winner { key: 1, timestamp, vector, is_promotion: false, check: None }];
+    let receipts =
+        vec![v2::Receipt::Winner { key: 1, timestamp, vector, is_promotion: false, check: None }];
     let of_format_1 = Some(seal(&v1::Receipts(vec![v1::Receipt::Touched(Key(1))])));
     v2::Receipts { receipts, of_format_1 }
 }

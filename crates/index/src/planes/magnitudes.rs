@@ -30,8 +30,8 @@ const MOST_MISMATCH: f32 = 0.02;
 /// A gain is stored in these units. Zero marks a row that has no second bits.
 const GAIN_UNIT: f32 = 1.0 / 32768.0;
 
-/// For each slot of some [`Planes`]: `t`, the products of the estimate's change with the centre and the
-/// centroid as bfloat16, and the gain.
+/// For each slot of some [`Planes`]: `t`, the products of the estimate's change with the centroid less the
+/// centre and with the centroid as bfloat16, and the gain.
 pub(crate) struct Magnitudes {
     width: usize,
     slots: Vec<u8>,
@@ -112,6 +112,8 @@ impl Magnitudes {
         let [mut centroid, mut residual, mut signs, mut second] =
             [(); 4].map(|()| vec![0.0; width]);
         leaf.centroid.decode(&mut centroid);
+        // Far from the origin, the products with each are too alike to be rounded apart.
+        let gap = Vec::from_iter(centroid.iter().zip(&*planes.centre).map(|(c, m)| c - m));
         for (&slot, point) in slots.iter().zip(Points::of_rows(records, &rows).iter()) {
             for ((residual, point), centroid) in residual.iter_mut().zip(point).zip(&centroid) {
                 *residual = point - centroid;
@@ -136,7 +138,7 @@ impl Magnitudes {
             };
             let half = |value: f32| (value.to_bits().wrapping_add(0x8000) >> 16) as u16;
             let gain = if is_sound { (gain / GAIN_UNIT).round() as u16 } else { 0 };
-            let tail = [half(change(&planes.centre)), half(change(&centroid)), gain];
+            let tail = [half(change(&gap)), half(change(&centroid)), gain];
             out[width / 8..].copy_from_slice(tail.map(u16::to_le_bytes).as_flattened());
         }
     }
@@ -153,12 +155,12 @@ impl Magnitudes {
         planes::products(Isa::best(), query, &self.slots, stride(self.width), &slots, products);
         rows.iter().zip(products).map(move |(row, product)| {
             let bytes = self.slot(row.slot as usize);
-            let Factors { scale: with_centre, add: with_centroid } =
+            let Factors { scale: with_gap, add: with_centroid } =
                 planes::row_factors(bytes, self.width);
             let gain = u16::from_le_bytes(*bytes.last_chunk().expect("a slot ends with its gain"));
             let gain = f32::from(gain) * GAIN_UNIT;
             let with_query = row.scale * ((gain - 1.0) * row.product + gain * SPREAD * *product);
-            let change = row.along * with_centroid - pull * with_centre - with_query;
+            let change = (row.along - pull) * with_centroid + pull * with_gap - with_query;
             if gain > 0.0 { (change, (1.0 - ERROR_LEFT) * row.error) } else { (0.0, 0.0) }
         })
     }

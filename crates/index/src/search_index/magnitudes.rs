@@ -75,13 +75,17 @@ mod tests {
     }
 
     fn settled(space: &Space) -> Snapshot {
+        settled_with(space, points(space, 21_000, 1))
+    }
+
+    fn settled_with(space: &Space, points: Vec<Vec<f32>>) -> Snapshot {
         let mut index =
             Index::open(MemoryDisk::new(1), Path::new("/index"), space.clone()).unwrap();
         let original = |(point, number): (Vec<f32>, u32)| {
             let (payload, terms) = Default::default();
             Original { id: number.to_string(), payload, point, terms }
         };
-        let originals = Vec::from_iter(points(space, 21_000, 1).into_iter().zip(0..).map(original));
+        let originals = Vec::from_iter(points.into_iter().zip(0..).map(original));
         let mut change = index.begin();
         change.upsert_originals(&originals, &|_| None).unwrap();
         change.commit(&[]).unwrap();
@@ -121,6 +125,20 @@ mod tests {
             let (right, after) = hits_and_reranks(&refined(&plain), &queries);
             assert!(right >= 985 && 3 * after < 2 * before, "{metric}: {right}, {before}, {after}");
         }
+    }
+
+    #[test]
+    fn magnitudes_lose_no_recall_far_from_the_origin() {
+        let space = Space::new(DIM, Metric::L2, 1).unwrap();
+        let far = |count, seed| {
+            let mut points = points(&space, count, seed);
+            points.iter_mut().flatten().for_each(|value| *value += 2000.0);
+            points
+        };
+        let (plain, queries) = (settled_with(&space, far(21_000, 1)), far(100, 2));
+        let (_, before) = hits_and_reranks(&plain, &queries);
+        let (right, after) = hits_and_reranks(&refined(&plain), &queries);
+        assert!(right >= 985 && 3 * after < 2 * before, "{right}, {before}, {after}");
     }
 
     #[test]

@@ -777,3 +777,5 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Open: very weak directions lose recall in a region that upserts fill](open-weak-directions-by-upserts.md)
 - [A repair brought erased records back in silence](repair-brought-back-erased-records.md)
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
+- [Queries that share an offset lose recall among records on a line](open-shared-offset-on-a-line.md)
+- [The second bit lost recall far from the origin](second-bit-far-from-the-origin.md)

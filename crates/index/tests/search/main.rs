@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric, Record, Space, encode_group};
 use cellsync_host::MemoryDisk;
-use cellsync_index::{Filter, Found, Index, MAX_K, Query, Snapshot, search};
+use cellsync_index::{Filter, Found, Index, MAX_K, Query, Snapshot, Stage, search};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -383,18 +383,20 @@ fn deleting_half_keeps_recall_and_gives_back_the_work() {
     for doomed in [|id| id % 2 == 0, |id| id < 10_000] as [fn(usize) -> bool; 2] {
         let mut model = Model::of(Metric::Cosine, &vectors);
         model.settle();
-        // Planes and whole codes stand in for each other, so only their bytes together show the work.
-        let read = |model: &Model| -> usize {
+        // Every query measures each leaf, and each group that its planes have.
+        let measured = |model: &Model| -> usize {
             let snapshot = model.index.snapshot();
             let work = queries.iter().map(|it| find(&[&snapshot], &model.project(it), 10).work);
-            work.flat_map(|work| work.bytes).sum()
+            work.map(|work| work.bytes[Stage::Measure as usize]).sum()
         };
-        let before = read(&model);
+        let before = model.measure(&queries, 10).1;
         model.remove(doomed);
-        let at_once = read(&model);
-        let aged = model.assert_recall(&queries);
+        let at_once = model.measure(&queries, 10).1;
+        model.assert_recall(&queries);
         let left: Vectors = model.points.keys().map(|&id| vectors[id].clone()).collect();
-        let fresh = Model::of(Metric::Cosine, &left).assert_recall(&queries);
+        let mut fresh = Model::of(Metric::Cosine, &left);
+        fresh.assert_recall(&queries);
+        let (aged, fresh) = (measured(&model), measured(&fresh));
         assert!(2 * aged <= 3 * fresh, "{aged} against {fresh}");
         assert!(2 * at_once <= 3 * before, "{at_once} at once, and {before} before");
     }

@@ -1,8 +1,7 @@
-"""Records on a line, under l2. Each kind has different questions that share an offset which no record has.
+"""Records lie on a line, under l2. Each kind of query shares an offset that no record has.
 
-Cause: every residual has the same signs or their opposite, so the one-bit estimate's error with the offset
-is one draw for the whole index. Past 2.4 errors it hides the hits on one side of each centroid. Calibration
-asks only for stored records, so it can't see that. Right: every kind has 0.95, or promise 4 says otherwise.
+Every residual has the same signs or their opposite, so the one-bit estimate's error with the offset
+is one draw for the whole index. Right: every kind has a recall of 0.95.
 """
 
 import sys
@@ -10,28 +9,19 @@ import sys
 import numpy as np
 from rig import Rig
 
-r = np.random.default_rng(1)
-line = r.normal(size=100) / 10
-draw = lambda n: (r.normal(size=(n, 1)) * line).astype("f4")
-X, H = draw(22_000), draw(20)
+random = np.random.default_rng(1)
+line = random.normal(size=100) / 10
+records, points = ((random.normal(size=(n, 1)) * line).astype("f4") for n in (22_000, 20))
 with Rig() as rig:
-    _, t = rig.pair(X, "l2")
-    t.settle()
-    at, found = X.astype("f8") @ line, []
-    for _ in range(600):
-        gap = r.normal(size=100) / 100
-        Q = (H + gap).astype("f4")
-        right = [
-            len(set(map(int, t.ids(q))) & set(np.argpartition(abs(at - q @ line), 10)[:10]))
-            for q in Q
-        ]
-        found.append(np.mean(right) / 10)
-print(
-    "mean",
-    np.mean(found).round(3),
-    "worst kinds",
-    np.sort(found)[:4].round(3),
-    "under",
-    (np.array(found) < 0.95).sum(),
-)
-sys.exit(int(min(found) < 0.95))
+    _, tablet = rig.pair(records, "l2")
+    tablet.settle()
+    along = records.astype("f8") @ line
+
+    def recall(query):
+        nearest = np.argpartition(abs(along - query @ line), 10)[:10]
+        return len(set(map(int, tablet.ids(query))) & set(nearest)) / 10
+
+    kinds = [(points + random.normal(size=100) / 100).astype("f4") for _ in range(600)]
+    recalls = np.sort([np.mean([recall(query) for query in kind]) for kind in kinds])
+print("mean", recalls.mean().round(3), "worst kinds", recalls[:4].round(3))
+sys.exit(int(recalls[0] < 0.95))

@@ -201,7 +201,15 @@ impl<S: State> Log<S> {
         let won = self.slots.create(&slot, bytes, stripes).await?;
         let created = LogPosition { slot: slot.number, digest: slot.digest };
         let in_gap = async { Ok(won && Box::pin(self.check_after(created, &mut readers)).await?) };
-        let (floor, rooted, in_gap) = tokio::try_join!(biased; self.floor.read(), self.is_stored(tip, Reread::Whole), in_gap)?;
+        let rooted = async {
+            let rooted = self.is_stored(tip, Reread::Whole).await;
+            if matches!(rooted, Err(Error::Damaged(_))) {
+                // A read from this tip would go on to the new slot, and never meet the damage.
+                self.tip.lock().take();
+            }
+            rooted
+        };
+        let (floor, rooted, in_gap) = tokio::try_join!(biased; self.floor.read(), rooted, in_gap)?;
         if slot.number < floor {
             self.tip.lock().take();
             return Err(Error::Unavailable("the log moved on while this node was paused".into()));
@@ -255,6 +263,10 @@ impl<S: State> Log<S> {
             let tip = self.refresh().await?;
             prepare().await?;
             let Some(entry) = decide(&tip.state)? else { return Ok(tip) };
+            if self.slots.is_last_long() {
+                // The read saw only its end, and other nodes would follow a slot behind any damage.
+                Box::pin(self.is_stored(&tip, Reread::Whole)).await?;
+            }
             if let Some(tip) = Box::pin(self.append(&tip, entry, Body::default())).await? {
                 return Ok(tip);
             }

@@ -255,6 +255,11 @@ impl<E: Layout> Slots<E> {
         Ok(self.get(number).await?.is_some_and(|slot| slot.digest == digest))
     }
 
+    /// Whether [`Reread::End`] leaves out some of the last slot's entry.
+    pub fn is_last_long(&self) -> bool {
+        self.last.lock().is_some_and(|(_, end)| end > FIRST_READ_BYTES)
+    }
+
     /// [`Slots::has`] for the log's last slot, in one request and with no decoding.
     pub async fn still_has(&self, position: LogPosition, reread: Reread) -> Result<bool> {
         let last = self.last.lock().filter(|(last, _)| *last == position);

@@ -87,6 +87,10 @@ impl Transport for HttpTransport {
         self.exchange(request.map(to_wire).map(reqwest::Body::wrap_stream)).await
     }
 
+    fn close_idle(&self) {
+        self.reconnect();
+    }
+
     fn reconnect(&self) {
         *self.client.lock() = None;
     }

@@ -61,4 +61,7 @@ pub trait Transport: Debug + Send + Sync {
     /// Makes later requests use new connections. Behind a balancer, an idle one may lead to a node
     /// that has failed. Requests that are under way go on.
     fn reconnect(&self) {}
+
+    /// Gives up the connections that no request is using, though none has failed.
+    fn close_idle(&self) {}
 }

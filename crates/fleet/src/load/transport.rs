@@ -208,6 +208,10 @@ impl Transport for RadioTransport {
         self.observe(self.stream(request)).await
     }
 
+    fn close_idle(&self) {
+        self.reconnect();
+    }
+
     fn reconnect(&self) {
         // Requests under way still hold the old pool, which a tablet's HTTP library closes at once.
         std::mem::take(&mut *self.idle.lock()).close_all();

@@ -175,7 +175,7 @@ impl Driver {
                     return Ok(());
                 }
                 if self.settles_at.take_if(|at| *at <= Instant::now()).is_some() {
-                    self.link.transport.reconnect();
+                    self.link.transport.close_idle();
                 }
             }
         }

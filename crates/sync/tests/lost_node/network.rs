@@ -353,6 +353,10 @@ impl Transport for Network {
         self.connected(head.uri.host().unwrap(), |to| self.stream(to, pieces)).await
     }
 
+    fn close_idle(&self) {
+        self.reconnect();
+    }
+
     fn reconnect(&self) {
         let mut state = self.state.lock();
         state.idle.clear();

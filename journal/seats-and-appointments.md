@@ -10,7 +10,7 @@ Five rules judged load, each by its own sign: the shedder's two urgencies, the h
 Only a tablet with a seat uploads captures. [The manual](../docs/capacity.md#overload) has the rules.
 
 - **The gate reads the frames.** A size can't tell a survey or a delete from a capture, and a refused tablet of 0.4.0 halves its uploads. So each chunk is checked just before it is logged, streamed or not.
-- **The limit follows a delay,** as congestion control does, since seats past the capacity only lengthen a queue. The load is the larger of two ratios: tasks' lateness to 120 ms, and what load adds to the median confirmation to 2 s.
+- **The limit follows a delay,** as congestion control does, since seats past the capacity only lengthen a queue. The load is the larger of two ratios: tasks' lateness to 120 ms, and what load adds to the lower quartile of confirmations to 2 s.
   After two late rounds of a second, the seats are divided by its cube root, unless it is falling. Only uploads that began after a cut judge it. A prompt round adds up to 40%.
 - **There is no limit until the first cut.** Any slow start would either delay a shift change that fits, or be quicker than a store's feedback.
 - **Appointments are spread, and at most a minute away.** Returning tablets are what fills free seats, so a book that ran minutes ahead would leave a node idle after too deep a cut.
@@ -55,5 +55,7 @@ No node stood aside in these. With 2,500 clients on about one core, the old node
 ## Wrong guesses
 
 - **That seats could replace the queue of handshakes.** Without it the nodes took 56 s to answer on an open connection, and did worse than before. The queue stays, now for every tablet, and counts as lateness while it stands.
+- **That the median shows a standing queue.** With one write in fifty slow, two stalls in a row cost a lightly loaded node its seats, in `one_slow_write_in_fifty_holds_up_few_confirmations`. Three late rounds in place of two didn't mend that.
+  Forgetting late rounds after a silent one did, but would miss a store whose commits are seconds apart. The figures above were taken with the median.
 - **That a full link needed only fewer seats.** The node also failed its trials of the store, and stood aside. It now makes none while a crowd's uploads are being confirmed.
 - **That the write to a store of 500 bytes a second was a matter of admission.** No tablet takes part in it, and [it stays open](bugs/open-slow-write-that-shows-no-progress.md). So do [the unluckiest tablets](bugs/open-unluckiest-tablets-miss-their-limits.md), whose models have no load.

@@ -109,23 +109,24 @@ impl SeatLimit {
         }
     }
 
-    /// It goes by the median, so that one slow region or one lost node changes nothing.
+    /// It goes by the lower quartile. A standing queue delays every upload, while a slow write, a slow
+    /// region or a lost node leaves some quick.
     fn load_of_confirmations(&mut self, seated: usize) -> Option<f64> {
         let mut delays = std::mem::take(&mut self.delays);
         if !std::mem::take(&mut self.has_confirmed) || delays.is_empty() {
             return None;
         }
-        let middle = (delays.len() - 1) / 2;
-        let median = *delays.select_nth_unstable(middle).1;
+        let rank = (delays.len() - 1) / 4;
+        let delay = *delays.select_nth_unstable(rank).1;
         let is_unloaded =
-            self.plateau.outlasts_cuts(median, seated) || seated.min(self.get()) <= LEAST_SEATS;
+            self.plateau.outlasts_cuts(delay, seated) || seated.min(self.get()) <= LEAST_SEATS;
         self.unloaded_delay = match self.unloaded_delay {
-            _ if is_unloaded => median,
+            _ if is_unloaded => delay,
             // More seats do lengthen it, so it was misjudged or no longer holds.
-            known if median > known * 3 / 2 => Duration::ZERO,
-            known => known.min(median),
+            known if delay > known * 3 / 2 => Duration::ZERO,
+            known => known.min(delay),
         };
         let unloaded = self.unloaded_delay;
-        Some((median - unloaded).div_duration_f64(LATE_CONFIRMATIONS + unloaded / 2))
+        Some((delay - unloaded).div_duration_f64(LATE_CONFIRMATIONS + unloaded / 2))
     }
 }

@@ -1,7 +1,6 @@
 //! Telling a retried add from another capture with the same key. Where the device can't for now,
 //! the add fails and is to be tried again: success could drop a capture, and a conflict double it.
 
-use cellsync_codec::fingerprint;
 use cellsync_index::Filter;
 use cellsync_protocol::capture_id;
 use cellsync_protocol::v2::{VectorHash, WriteId};
@@ -9,7 +8,6 @@ use cellsync_protocol::v2::{VectorHash, WriteId};
 use super::{NewAdd, Region};
 use crate::log::Fault;
 use crate::table::{Slot, WriteState};
-use crate::view::search::Content;
 use crate::{Error, Result, payload};
 
 /// What the device holds under an add's key.
@@ -102,28 +100,10 @@ impl Region {
             (Some(true), Some(true), _) => Ok(KeyMatch::Same),
             // No receipt gives the vector of a write without a timestamp.
             (None, Some(true), _) if has_all_receipts && shown.version.is_some() => {
-                if own_if(&[EndedByCloud]).is_some_and(|it| has_content(&it)) {
-                    return Ok(KeyMatch::Same);
-                }
-                // Its code can't prove a retry, so the add is saved, and takes the record's place.
-                let content = shown.content_of(&capture_id(device, add.key))?;
-                let is_alike = content.map(|it| self.may_be_code_of(&it, add)).transpose()?;
-                Ok(if is_alike == Some(true) { KeyMatch::Nothing } else { KeyMatch::Other })
+                Ok(KeyMatch::same_if(own_if(&[EndedByCloud]).is_some_and(|it| has_content(&it))))
             }
             _ => Err(self.needs_sync(add)),
         }
-    }
-
-    fn may_be_code_of(&self, content: &Content, add: &NewAdd<'_>) -> Result<bool> {
-        for vector in [add.vector, &self.context.collection.dtype.round(add.vector)] {
-            let point = self.project(add.key, add.payload, vector)?.point;
-            // Early releases gave a code its point's fingerprint.
-            let is_named = |values| content.fingerprints.contains(&fingerprint(values));
-            if (is_named(vector) || is_named(&point)) && content.may_be_upload_of(&point) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     fn match_original(&self, add: &NewAdd<'_>, slot: Slot, restored: Restored) -> Result<KeyMatch> {

@@ -34,7 +34,7 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 - [A restore puts the erasure of a deleted record off](bugs/restore-puts-erasure-off.md)
 - [An upgraded tablet lacks the held captures that a rollback had given back](bugs/rollback-before-a-tablets-upgrade.md)
 - [Reads wait while a rollback reads its log again](bugs/open-rollback-reads-its-log-again.md)
-- [A record's own content is a conflict if it has no timestamp](bugs/same-content-from-before-the-enrolment.md)
+- [A record's own content is a conflict if it has no timestamp](bugs/open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](bugs/open-slow-write-that-shows-no-progress.md)
 - [A running node just behind two lost slots gives stale reads](bugs/stale-reads-behind-two-lost-slots.md)
 - [At twice their capacity over TLS, nodes confirm under 80% of it](bugs/open-tls-at-twice-the-capacity.md)

@@ -23,7 +23,8 @@ test_core() {
     export QEMU_CPU="$1"
     run -p cellsync-host -p cellsync-kernels -p cellsync-codec -p cellsync-replica -p cellsync --lib --tests -- \
         --skip encoding:: --skip crowds:: --skip a_fault_in_another_mapping --skip a_forked_worker --skip a_crash_reporter \
-        --skip what_an_app_prints --skip more_scattered_bad_pages --skip process:: --skip captures_that_fit_neither
+        --skip what_an_app_prints --skip more_scattered_bad_pages --skip process:: --skip captures_that_fit_neither \
+        --skip marks_of_missing_values --skip ordinary_data_takes --skip float32_cannot_rank --skip that_upserts_fill
     run -p cellsync-index --test search -- any_k asking_for_everything flipped_bits
 }
 

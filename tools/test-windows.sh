@@ -37,6 +37,7 @@ trap 'wineserver --kill' EXIT
 wine wineboot --init
 
 # The codec's sweeps of recall are slow, and its other tests show that it gives the same bits.
-windows_cargo test --tests --no-fail-fast -- --skip encoding:: --skip crowds::
+# So is the sweep of the planes' risk over every width, whose tables another test compares.
+windows_cargo test --tests --no-fail-fast -- --skip encoding:: --skip crowds:: --skip at_every_width
 CELLSYNC_OTHER_DEVICE="wine $out/$triple/emulated/cellsync-device.exe" \
     tools/test-some.sh --test commands -- --ignored other_systems

@@ -612,7 +612,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A receipt ended the held capture of another id with the same key](receipts-of-two-ids-with-one-key.md)
 - [A restore puts the erasure of a deleted record off](restore-puts-erasure-off.md)
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
-- [A record's own content was a conflict if it had no timestamp](same-content-from-before-the-enrolment.md)
+- [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [Overloaded nodes take minutes to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [A folder downloaded before it heard of its copy's date](two-copies-date-one-open.md)
@@ -779,3 +779,5 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
 - [Queries that share an offset lose recall among records on a line](open-shared-offset-on-a-line.md)
 - [The second bit lost recall far from the origin](second-bit-far-from-the-origin.md)
+- [Writes were confirmed behind a damaged last slot](confirmed-behind-a-damaged-last-slot.md)
+- [A tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)

@@ -10,4 +10,4 @@
 
 **Tests.** `a_record_from_before_the_tablets_first_write_takes_its_own_content_and_no_other`.
 
-**Cost.** An import's entry now names every enrolled tablet, where it named those that had written. A record from before its tablet's enrolment [was mended otherwise](same-content-from-before-the-enrolment.md): stamping every id with a slash would give millions of plain records a timestamp and a receipt.
+**Cost.** An import's entry now names every enrolled tablet, where it named those that had written. A record from before its tablet's enrolment [was mended otherwise](open-same-content-from-before-the-enrolment.md): stamping every id with a slash would give millions of plain records a timestamp and a receipt.

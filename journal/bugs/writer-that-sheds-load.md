@@ -10,6 +10,8 @@ loop was rejected, as it would give every simulated node thirty times the timers
 
 A node that only sheds is still of use, so its absence could halve a small cluster for minutes. After 10 s it therefore comes back if it has time and most of the others have none.
 
-**Tests.** The last three in `crates/cloud/tests/node/failover/unfit.rs`.
+[Seats](../seats-and-appointments.md) have since replaced this. A busy writer now keeps its regions, and its test went with the rule.
+
+**Tests.** They were the last three in `crates/cloud/tests/node/failover/unfit.rs`.
 
 **Cost.** The answer to a ping has one more flag, which earlier releases ignore. A region that is too busy for any node now moves between nodes, at most every 10 s.

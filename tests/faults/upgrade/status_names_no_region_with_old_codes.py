@@ -6,28 +6,25 @@ the codes themselves tells the two apart.
 Right: a warning names the first alone, with the remedy, and goes once that has been applied.
 """
 
-import os
-import shutil
-
+from boots import close
 from bucket import staged, vectors
+from frozen import age_heartbeats, old_node, thaw
 
 COUNT = 3000
 
 
+def past(rig):
+    for region, release in [("north", "0.3.0"), ("south", "0.4.0")]:
+        node = old_node(rig, release)
+        node.upsert(region, [str(n) for n in range(COUNT)], vectors(COUNT, 64))
+        node.call("POST", f"/v1/regions/{region}/search", {"vector": [1.0] * 64})
+        close(node)
+
+
 def main(rig, _):
+    thaw(rig, past)
+    age_heartbeats(rig.dir / "store")
     node, records = rig.node(), vectors(COUNT, 64)
-    new = node.args[0]
-    node.kill()
-    for folder in ("store", "node0"):
-        shutil.rmtree(rig.dir / folder)
-    for region, release in [("north", "CELLSYNC_0_3_0_BIN"), ("south", "CELLSYNC_0_4_0_BIN")]:
-        node.args[0] = os.environ[release]
-        node.start()
-        node.upsert(region, [str(n) for n in range(COUNT)], records)
-        rig.tablet(region, node.url, region).sync()
-        node.kill()
-    node.args[0] = new
-    node.start()
 
     def warning():
         return "".join(it for it in node.call("GET", "/v1/status")["warnings"] if "0.4.0" in it)

@@ -47,6 +47,14 @@ A risk of 1.5% would fit the budget only if the estimate's risk overlapped with 
   But noisy queries went from 44.9 to 54.1 at p99, and random directions from 70.8 to 78.9. It could also make a query a sixth slower than a plain scan, so it went.
 - **A line's groups should be alike,** since they share one number of planes. If each group had its own number, fault notes would cost only 5% less.
 
+## Times
+
+[The main job](../docs/benchmarks.md#the-main-job) on an idle machine went from a p99 of 16 to 21 ms to 5.9 to 7.9, at 6d86aa37. The target is 2.5.
+Its p50 of 3.2 ms is three times the prototype's, for about the same bytes, and four cores would read 15 MB in under half a millisecond. It has not been profiled.
+Even a filter of 0.01%, which reads no plane, has a p50 of 1.8 ms. So the suspects are what every search pays under the cap: reads of codes and payloads from the disk, and waking the helpers.
+
+With the larger leaves, [the A55 model](../docs/arm-model.md#results) went from 13.5 ms to 12.2 for fault notes, and from 10.7 to 9.4 for held-out queries. Noisy ones stayed at 33.
+
 ## Tests
 
 `tests/search/planes.rs` has small seeded copies of the sets that were made to defeat the test. They don't notice a least cosine that is 0.1 too high, since groups and early limits leave that much slack. The table has sharper tests of its own.

@@ -82,5 +82,10 @@ Two failed, apart from [a new check that was too strict](../simulator.md#the-che
 | 1154 | After a restore, a sync times out at 120 s. | It is still making progress. The resends go up in many small uploads, and each version is then downloaded alone, at about 2.5 s a round. |
 | 1508 | After one file of a tablet's journal is harmed, the open says that deletes may be lost. | [Fixed](failed-sync-left-a-hole-in-the-journal.md). |
 
-Later commits play those two differently, and seed 1314 then showed what 1154 had. Seed 286 then failed. Its tablet's disk was full from the start, so it had no saved write. A sector of its journal went bad, and the open refused and named the files.
+Later commits play those two differently, and seed 286 then failed. Its tablet's disk was full from the start, so it had no saved write. A sector of its journal went bad, and the open refused and named the files.
 Seed 6019389 showed the same. The refusal is by choice. The simulator already spared a journal that has one file, and it now counts a blank file as none.
+
+## Seeds 0 to 1,999, with planes and seats
+
+Seed 1314 fails as 1154 did, and `open_seeds.rs` names it. Its tablet has written in 260 opens, and a restore has it send them all again. Each open takes its own date and slots.
+The sync had logged 584 slots when its 120 s ran out, and was still going on. The first sending had taken over 700.

@@ -156,3 +156,4 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [The kernels for bit planes](plane-kernels.md)
 - [How many disagreements a test by planes allows](plane-table.md)
 - [Seats and appointments](seats-and-appointments.md)
+- [The first runs of 40,000 clients on one machine](forty-thousand-on-one-machine.md)

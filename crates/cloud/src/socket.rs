@@ -12,6 +12,7 @@ use std::task::{Context, Poll};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// The kernel may have to grow a socket's buffer to gather more.
 const MOST_GATHERED_BYTES: usize = 48 << 10;
@@ -25,6 +26,21 @@ pub(crate) struct Socket(Arc<Mutex<State>>);
 /// connection to itself. The default has no socket, and does nothing.
 #[derive(Clone, Default)]
 pub(crate) struct Gatherer(Weak<Mutex<State>>);
+
+/// An extension of a reply of short messages, whose own task ends if its client stalls.
+#[derive(Clone, Default)]
+pub(crate) struct OwnPace(CancellationToken);
+
+impl OwnPace {
+    /// For that task to hold.
+    pub fn begin(&self) -> DropGuard {
+        self.0.clone().drop_guard()
+    }
+
+    pub async fn ended(&self) {
+        self.0.cancelled().await;
+    }
+}
 
 struct State {
     tcp: TcpStream,
@@ -125,8 +141,9 @@ impl Gatherer {
         state.adjust_low_water();
     }
 
-    pub fn is_gathering(&self) -> bool {
-        self.0.upgrade().is_some_and(|state| state.lock().awaited.is_some())
+    /// How many of the bytes that the reader waits for are yet to be read, if it has said.
+    pub fn awaited(&self) -> Option<usize> {
+        self.0.upgrade()?.lock().awaited
     }
 
     /// How many of the bytes that the reader waits for have arrived, and are yet to be read.

@@ -88,6 +88,17 @@ fn a_frame_of_eight_captures_is_no_longer_than_it_was_without_timestamps() {
 fn a_frame_with_too_many_writes_is_malformed() {
     let sealed = v2::seal(&deletes(0..=MAX_FRAME_WRITES as u64));
     assert!(matches!(v2::open::<Frame>(&sealed), Err(WireError::Malformed(_))));
+    assert!(matches!(Frame::count_writes(&sealed), Err(WireError::Malformed(_))));
+}
+
+#[test]
+fn a_frames_writes_and_adds_are_counted_without_opening_it() {
+    let mut frame = deletes([5, 1 << 60, 0, 7 * v2::TIME_UNITS_PER_MS, 3]);
+    (frame.writes[1].payload, frame.writes[4].payload) = (Some("".into()), Some("null".into()));
+    let mut sealed = v2::seal(&frame);
+    assert_eq!(Frame::count_writes(&sealed), Ok((5, 2)));
+    sealed[20] ^= 1;
+    assert_eq!(Frame::count_writes(&sealed), Err(WireError::Damaged));
 }
 
 #[test]

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
+use super::own_slots::held_ids;
 use super::write::Decision;
 use super::{Author, Head, KeyId, Region, Ticket, Upload, Write};
 use crate::caller::Reply;
@@ -256,11 +257,15 @@ impl Region {
                 group => Vec::from_iter(group.iter().map(|(write, _)| write)),
             };
             let (entry, body, versions) = self.plan(&head, &writes).await;
+            let held_ids = held_ids(&entry, &writes);
             if entry.ops.is_empty() && entry.verdicts.is_empty() && entry.acknowledged.is_none() {
                 if fresh {
                     return Ok((head, versions));
                 }
             } else if let Some(next) = self.log.append(&head, entry, body).await? {
+                if let Some(ids) = held_ids {
+                    self.note_own_slot(next.position(), next.state.version, ids);
+                }
                 self.context.metrics.commits.inc();
                 self.context.metrics.captures.inc_by(next.state.captures - head.state.captures);
                 self.has_news.fetch_or(next.state.is_news_after(&head.state), Relaxed);

@@ -218,10 +218,10 @@ impl Replay {
     fn segment(&self, span: Span, floor: u64) -> BoxFuture<'_, Result<Segment>> {
         let load_or_build = async move {
             if span.len == 1 {
-                let _turn = self.region.context.jobs.indexed_slots.acquire().await;
-                let slot = self.slot(span.last).await?;
-                let _room = self.room_for(&slot, |op| !matches!(op, Op::StoredUpload { .. })).await;
-                let ids = self.fingerprints(slot).await?;
+                let ids = match self.region.take_own_ids(span.last) {
+                    Some(ids) => ids,
+                    None => self.read_ids(span.last).await?,
+                };
                 return Ok(Segment::Ids(ids.into_iter().map(|id| (id, 0)).collect()));
             }
             let (store, path) = (&self.region.context.store, self.segment_path(span).await?);
@@ -235,6 +235,13 @@ impl Replay {
             Ok(segment)
         };
         load_or_build.boxed()
+    }
+
+    async fn read_ids(&self, slot: u64) -> Result<Vec<Fingerprint>> {
+        let _turn = self.region.context.jobs.indexed_slots.acquire().await;
+        let slot = self.slot(slot).await?;
+        let _room = self.room_for(&slot, |op| !matches!(op, Op::StoredUpload { .. })).await;
+        self.fingerprints(slot).await
     }
 
     async fn merge_parts(&self, span: Span, floor: u64) -> Result<Segment> {

@@ -32,6 +32,7 @@ mod lookup;
 mod lost_time;
 mod old_layout;
 mod order;
+mod own_slots;
 mod promote;
 mod replaced;
 mod replay;
@@ -106,6 +107,7 @@ pub struct Region {
     /// How far this node has kept up the [index of ids](id_index).
     indexed_slot: AtomicU64,
     kept_commits: Mutex<Weak<KeptCommits>>,
+    own_slots: Mutex<own_slots::OwnSlots>,
 }
 
 impl Region {
@@ -127,6 +129,7 @@ impl Region {
             skipped_rollbacks,
             indexed_slot: AtomicU64::new(0),
             kept_commits: Mutex::default(),
+            own_slots: Mutex::default(),
         }
     }
 

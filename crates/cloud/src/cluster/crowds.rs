@@ -1,4 +1,4 @@
-//! Which regions have so many devices that their downloads would overload one node.
+//! Which regions have so many devices that their uploads and downloads would overload one node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

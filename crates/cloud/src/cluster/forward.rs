@@ -228,7 +228,8 @@ impl Cluster {
                     Fault::Late
                 };
             }
-            sleep(self.beats(1) / 2).await;
+            // A crowded region has thousands of polls held, and nobody waits for those.
+            sleep(if work.hold().is_zero() { self.beats(1) / 2 } else { self.beats(2) }).await;
         }
     }
 

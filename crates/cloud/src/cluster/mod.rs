@@ -210,10 +210,10 @@ impl Cluster {
         self.writer(region).map_or_else(|| self.info.url.clone(), |peer| peer.info.url.clone())
     }
 
-    /// The URL that `device` should upload to. Ranking the nodes by its name spreads devices evenly,
-    /// however uneven their regions are. But one that has a seat here is not sent to wait for another.
-    pub fn upload_url(&self, device: &str) -> String {
-        let home = self.writer(device).filter(|peer| self.stands_aside() || !peer.lacks_seats());
+    /// The URL that a device should upload to: that of the writer of the name that it is `placed_by`.
+    /// But one that has a seat here is not sent to wait for another.
+    pub fn upload_url(&self, placed_by: &str) -> String {
+        let home = self.writer(placed_by).filter(|peer| self.stands_aside() || !peer.lacks_seats());
         home.map_or_else(|| self.info.url.clone(), |peer| peer.info.url.clone())
     }
 

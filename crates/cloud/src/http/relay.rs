@@ -66,8 +66,7 @@ pub(super) async fn name_writer(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_crowded = cloud.control.seen().is_some_and(|tip| cloud.crowds.has(&tip.state, &region));
-    let token = bearer(request.headers()).ok().filter(|_| is_crowded);
+    let token = bearer(request.headers()).ok().filter(|_| cloud.is_crowded(&region));
     let ranked_by =
         token.and_then(|token| token.parse::<Token>().ok()).map_or(region, |token| token.device);
     let mut response = next.run(request).await;
@@ -77,6 +76,13 @@ pub(super) async fn name_writer(
         response.headers_mut().insert(routes::WRITER_HEADER, url);
     }
     response
+}
+
+impl Cloud {
+    /// Whether a region's devices are spread over all nodes.
+    pub(super) fn is_crowded(&self, region: &str) -> bool {
+        self.control.seen().is_some_and(|tip| self.crowds.has(&tip.state, region))
+    }
 }
 
 /// Stands in for a refusal, which would promise that nothing has changed.

@@ -67,12 +67,15 @@ pub(super) async fn upload(
     let dim = access.control().collection().map_or(0, |collection| collection.dim);
     let device = { access }.device;
     let (parts, body) = request.into_parts();
-    let uploader =
-        Arc::new(Uploader { cloud, region, parts, device, caller, dim, _permit: permit });
+    let placed_by = if cloud.is_crowded(&region) { device.clone() } else { region.clone() };
+    let uploader = Uploader { cloud, region, parts, device, placed_by, caller, dim, _permit: permit };
     if is_stream {
-        return Ok(stream::answer(uploader, body));
+        return Ok(stream::answer(Arc::new(uploader), body));
     }
-    uploader.receive(body, reservation, body_end, Turn::default()).await
+    let (cloud, caller) = (uploader.cloud.clone(), uploader.caller.clone());
+    let receive = async move { uploader.receive(body, reservation, body_end, Turn::default()).await };
+    // The server drops a request whose connection breaks, and the frames that did arrive with it.
+    cloud.context.detach(caller.asks_for(Box::pin(receive))).await?
 }
 
 /// Uploads that were let in with no memory would all want theirs a few seconds later.
@@ -111,6 +114,9 @@ struct Uploader {
     region: String,
     parts: Parts,
     device: String,
+    /// The name whose writer should take its uploads. That of its region spares a call between nodes
+    /// for each, and its own spreads a crowded region's devices.
+    placed_by: String,
     caller: Caller,
     dim: usize,
     _permit: Arc<Permit>,
@@ -119,27 +125,21 @@ struct Uploader {
 impl Uploader {
     /// Reads, logs and answers one upload.
     async fn receive(
-        self: &Arc<Self>,
+        &self,
         body: Body,
         reservation: Reservation,
         body_end: BodyEnd,
         mut turn: Turn,
     ) -> Answer<Response> {
-        let (uploader, envelopes) = (self.clone(), Envelopes::new(body, reservation, self.dim));
-        // The server drops a request whose connection breaks, and the frames that did arrive with it.
-        let logging = Box::pin(async move {
-            let logged = uploader.log_chunks(envelopes, body_end, &mut turn).await;
-            logged.inspect(|_| turn.pass_on())
-        });
-        let (answer, last_read) =
-            self.cloud.context.detach(self.caller.asks_for(logging)).await??;
-
+        let envelopes = Envelopes::new(body, reservation, self.dim);
+        let (answer, last_read) = self.log_chunks(envelopes, body_end, &mut turn).await?;
+        turn.pass_on();
         let logging_ms = [(routes::LOGGING_HEADER, last_read.elapsed().as_millis().to_string())];
         Ok((logging_ms, self.upload_to(), reply(v2::seal(&answer))).into_response())
     }
 
     fn upload_to(&self) -> [(&'static str, String); 1] {
-        [(routes::UPLOAD_TO_HEADER, self.cloud.cluster.upload_url(&self.device))]
+        [(routes::UPLOAD_TO_HEADER, self.cloud.cluster.upload_url(&self.placed_by))]
     }
 
     /// The reply, and when the last of the body was read.

@@ -28,6 +28,10 @@ pub(crate) struct Reachability {
     asked: Mutex<Option<Instant>>,
     /// Held while a check runs.
     checking: Arc<tokio::sync::Mutex<()>>,
+    /// When the node's fitness is next looked at for the held polls. The one that will do that holds the lock.
+    pub(super) next_look: tokio::sync::Mutex<Option<Instant>>,
+    /// Ends their holds.
+    pub(super) found_unfit: tokio::sync::Notify,
 }
 
 impl Reachability {

@@ -1,6 +1,5 @@
 //! Uploads whose bytes are stored by the node that receives them, in objects that regions share.
 
-use axum::body::Body;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes;
 use futures::future::join_all;
@@ -41,24 +40,38 @@ async fn a_regions_bytes_stay_with_the_nodes_that_receive_them() {
     assert!(commits.contains(&30.0), "one node orders them all: {commits:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn devices_are_spread_over_the_live_nodes() {
-    let cluster = Cluster::new(Tuning::default());
+/// Three nodes, and where one of them sends the uploads of each of a region's 90 tablets.
+async fn upload_hints(crowded_region_devices: usize) -> ([Member; 3], Vec<String>) {
+    let cluster = Cluster::new(Tuning { crowded_region_devices, ..Tuning::default() });
     let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
     nodes[0].hold("north").await;
-    let hint = async |tablet: &Tablet| {
-        let node = nodes[0].with_key(&tablet.token);
-        let request = node.request(&format!("POST {}", routes::upload("north")));
-        let answer = node.send(request.body(Body::from(Tablet::body(&[], &[]))).unwrap()).await;
-        answer.headers().get(routes::UPLOAD_TO_HEADER).map(|url| url.to_str().unwrap().to_owned())
-    };
-    let mut hints = Vec::new();
+    let (mut tablets, mut hints) = (Vec::new(), Vec::new());
     for n in 0..90 {
-        let tablet = Tablet::enroll(&nodes[0], &format!("t{n}"), "north").await;
-        hints.extend(hint(&tablet).await);
+        tablets.push(Tablet::enroll(&nodes[0], &format!("t{n}"), "north").await);
     }
+    wait(5).await;
+    for tablet in tablets {
+        let answer = tablet.send(&nodes[0], Tablet::body(&[], &[])).await;
+        hints.push(answer.headers()[routes::UPLOAD_TO_HEADER].to_str().unwrap().to_owned());
+        add_one(&tablet, &nodes[0], "k").await;
+    }
+    (nodes, hints)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowded_regions_devices_are_spread_over_the_live_nodes() {
+    let (nodes, hints) = upload_hints(89).await;
     for node in &nodes {
         assert!(hints.iter().filter(|url| **url == node.url).count() >= 20);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_other_regions_devices_are_sent_to_its_writer() {
+    let (nodes, hints) = upload_hints(90).await;
+    for node in &nodes {
+        let sent_here = hints.iter().filter(|url| **url == node.url).count();
+        assert_eq!(sent_here as f64, node.metric("cellsync_captures_total").await);
     }
 }
 

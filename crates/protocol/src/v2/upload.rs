@@ -11,6 +11,7 @@ use super::write::list;
 use super::{
     Conflict, ConflictCheck, Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId,
 };
+use crate::envelope::{UNPARSED, body_of};
 use crate::{Collection, Kind, PackedVectors, StreamId, WireError};
 
 /// The start of an upload. No list in it is longer than [`crate::MAX_UPLOAD_STREAMS`].
@@ -153,7 +154,21 @@ impl Message for Frame {
     const KIND: Kind = Kind::FrameV2;
 }
 
+/// A [`Frame`], of which nothing is copied.
+#[derive(Decode)]
+struct FrameOutline {
+    #[cbor(n(2), decode_with = "list::count")]
+    counts: (usize, usize),
+}
+
 impl Frame {
+    /// How many writes a sealed frame has, and how many of those are adds. It takes far less than
+    /// opening it, and passes some that can't be opened.
+    pub fn count_writes(sealed: &[u8]) -> Result<(usize, usize), WireError> {
+        let outline: Result<FrameOutline, _> = minicbor::decode(body_of(Frame::KIND, sealed)?);
+        Ok(outline.map_err(|_| UNPARSED)?.counts)
+    }
+
     /// Checks the frame's shape, and returns its adds' vectors, end to end.
     pub fn unpack_vectors(&self, collection: &Collection) -> Result<Vec<f32>, WireError> {
         if !(1..u64::MAX / 2).contains(&self.first.seq) || self.writes.is_empty() {

@@ -112,11 +112,27 @@ pub(super) mod list {
     }
 
     /// Stops at the limit, as a short write takes twenty times its bytes in memory.
-    pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Write>, decode::Error> {
+    fn decode_count(decoder: &mut Decoder<'_>) -> Result<usize, decode::Error> {
         let fits =
             |len: &u64| len.is_multiple_of(FIELDS) && len / FIELDS <= MAX_FRAME_WRITES as u64;
         let len = decoder.array()?.filter(fits);
         let len = len.ok_or_else(|| decode::Error::message("too many writes, or a part of one"))?;
+        Ok((len / FIELDS) as usize)
+    }
+
+    /// How many writes it has, and how many of those are adds.
+    pub fn count<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<(usize, usize), decode::Error> {
+        let (writes, mut adds) = (decode_count(decoder)?, 0);
+        for _ in 0..writes {
+            (0..FIELDS - 1).try_for_each(|_| decoder.skip())?;
+            adds += usize::from(decoder.datatype()? != minicbor::data::Type::Null);
+            decoder.skip()?;
+        }
+        Ok((writes, adds))
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Vec<Write>, decode::Error> {
+        let count = decode_count(decoder)?;
         let mut time = 0u64;
         let write = |_| {
             let key = decoder.decode()?;
@@ -126,6 +142,6 @@ pub(super) mod list {
             });
             Ok(Write { key, time, payload: decoder.decode()? })
         };
-        (0..len / FIELDS).map(write).collect()
+        (0..count).map(write).collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod claim;
 mod clock;
+mod killed;
 mod metrics;
 mod publish_tuning;
 mod sightings;
@@ -14,13 +15,14 @@ use std::time::Duration;
 use cellsync_host::Host;
 pub(crate) use claim::is_claim;
 pub use clock::{BootTime, Mark, Moment, StoreClock};
+use futures::FutureExt;
+use killed::KillSwitch;
 pub use metrics::Metrics;
 use object_store::ObjectStore;
 pub use publish_tuning::PublishTuning;
 pub use sightings::{Era, Sighting, Sightings};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 pub use tuning::Tuning;
 
 use crate::limits::{JobLimits, RateLimiter};
@@ -49,7 +51,7 @@ pub struct Context {
     /// When the last renewal of such a claim began.
     claim_renewed: watch::Sender<Instant>,
     started: Instant,
-    killed: CancellationToken,
+    killed: KillSwitch,
 }
 
 impl Context {
@@ -66,7 +68,7 @@ impl Context {
             claims: AtomicU32::new(0),
             claim_renewed: watch::Sender::new(Instant::now()),
             started: Instant::now(),
-            killed: CancellationToken::new(),
+            killed: KillSwitch::default(),
             host,
             tuning,
             metrics,
@@ -117,7 +119,7 @@ impl Context {
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T> {
         let (sender, outcome) = oneshot::channel();
-        self.spawn(async move { drop(sender.send(work.await)) });
+        self.spawn(work.map(|done| drop(sender.send(done))));
         outcome.await.map_err(|_| stopped())
     }
 
@@ -126,18 +128,11 @@ impl Context {
         &self,
         work: F,
     ) -> impl Future<Output = Option<F::Output>> + use<F> {
-        let killed = self.killed.clone();
-        async move {
-            tokio::select! {
-                biased;
-                () = killed.cancelled() => None,
-                outcome = work => Some(outcome),
-            }
-        }
+        self.killed.guard(work)
     }
 
     pub fn kill(&self) {
-        self.killed.cancel();
+        self.killed.throw();
     }
 }
 

@@ -299,6 +299,11 @@ impl<S: State> Log<S> {
         }
     }
 
+    /// Whether this node has lately seen that very slot in the log as it now stands.
+    pub fn knows(&self, position: LogPosition) -> bool {
+        self.slots.is_known(position)
+    }
+
     /// Pieces of a slot's body, given in order, each checked against its digest.
     pub async fn pieces(
         &self,

@@ -1,15 +1,15 @@
 //! Reading an upload's body as it trickles in.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
 use cellsync_protocol::v2::Frame;
 use cellsync_protocol::{MAX_UPLOAD_BYTES, WireError, sealed_len, unseal};
-use cellsync_region::open_frame;
 use cellsync_server::discard;
 use futures::StreamExt;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::admission::Reservation;
 use crate::node::Cloud;
@@ -24,14 +24,15 @@ const MAX_WEIGHT: usize = 4 * MAX_UPLOAD_BYTES;
 const USUAL_EXPANSION: usize = 4;
 /// About what a write takes in memory besides its vector and its text.
 const WRITE_BYTES: usize = 64;
+/// An upload gets its whole buffer once more than this has come. A socket gathers all after its start.
+const START_BYTES: usize = 8 << 10;
 
 /// What an envelope counts as, if it is sound. That is its length, unless it unpacks to far more.
 fn weight(sealed: &[u8], dim: usize) -> Result<usize, WireError> {
-    let Ok(Frame { writes, .. }) = open_frame(sealed) else {
+    let Ok((writes, adds)) = Frame::count_writes(sealed) else {
         return unseal(sealed).map(|_| sealed.len());
     };
-    let adds = writes.iter().filter(|write| write.payload.is_some()).count();
-    let unpacked = adds.saturating_mul(dim * size_of::<f32>()) + writes.len() * WRITE_BYTES;
+    let unpacked = adds.saturating_mul(dim * size_of::<f32>()) + writes * WRITE_BYTES;
     Ok(sealed.len().max(unpacked / USUAL_EXPANSION))
 }
 
@@ -54,7 +55,7 @@ impl Envelopes {
         let (body, started) = (body.into_data_stream(), Instant::now());
         Envelopes {
             body,
-            unsplit: BytesMut::with_capacity(reservation.reserved_bytes()),
+            unsplit: BytesMut::new(),
             reservation,
             received: 0,
             dim,
@@ -69,7 +70,9 @@ impl Envelopes {
     pub async fn next_chunk(&mut self, cloud: &Cloud) -> (Vec<Bytes>, usize) {
         let tuning = &cloud.context.tuning;
         let (mut chunk, mut bytes) = (Vec::new(), 0);
-        let due = Instant::now() + tuning.upload_chunk_delay;
+        let began = Instant::now();
+        let due = began + tuning.upload_chunk_delay;
+        let mut timer = pin!(sleep_until(due));
         while self.end.is_none() {
             // One read of the body may weigh more than an upload.
             while bytes < MAX_UPLOAD_BYTES
@@ -83,18 +86,36 @@ impl Envelopes {
             if self.end.is_some() || (is_full && !chunk.is_empty()) {
                 break;
             }
-            let stalled = (Instant::now() + STALL).min(self.started + MAX_DURATION);
-            match timeout_at(if chunk.is_empty() { stalled } else { due }, self.body.next()).await {
-                Ok(Some(Ok(data))) => {
-                    self.unsplit.extend_from_slice(&data);
-                    self.last_read = Instant::now();
-                }
-                Err(_) if !chunk.is_empty() => break,
-                _ => self.end = Some(WireError::Cut),
+            let stalled = (self.last_read.max(began) + STALL).min(self.started + MAX_DURATION);
+            let deadline = if chunk.is_empty() { stalled } else { due };
+            // The timer may ring early, as setting it takes a lock that all threads share.
+            if deadline < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                read = self.body.next() => match read {
+                    Some(Ok(data)) => self.push(&data),
+                    _ => self.end = Some(WireError::Cut),
+                },
+                () = &mut timer => match Instant::now() >= deadline {
+                    true if chunk.is_empty() => self.end = Some(WireError::Cut),
+                    true => break,
+                    false => {}
+                },
             }
         }
         self.reservation.hold(bytes + self.unsplit.len());
         (chunk, bytes)
+    }
+
+    fn push(&mut self, data: &[u8]) {
+        let before = self.received + self.unsplit.len();
+        if before + data.len() > START_BYTES {
+            self.unsplit.reserve(self.reservation.reserved_bytes().saturating_sub(before));
+        }
+        self.unsplit.extend_from_slice(data);
+        self.last_read = Instant::now();
     }
 
     /// The next whole envelope, with its weight.

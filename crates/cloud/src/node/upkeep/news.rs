@@ -7,18 +7,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cellsync_region::RegionState;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
 use crate::control::Control;
 use crate::node::Cloud;
+use crate::node::reachability::Reachability;
 
 /// Shorter holds end just when they were asked to.
 const SHORTEST_ALIGNED: Duration = Duration::from_secs(20);
 /// Regions' holds end at this many moments, so that they share reads of the control log too.
 const PHASES: u32 = 10;
-/// How often a held poll asks whether its node would still hear of news.
+/// How often held polls ask whether their node would still hear of news.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Cloud {
@@ -47,15 +48,29 @@ impl Cloud {
     }
 
     /// Resolves once this node stands aside or can't read the store. A sound store gets no call for it.
+    ///
+    /// One poll looks for all, since waking each every second would cost as much as its device's uploads.
     async fn until_unfit_to_hold(&self) {
-        loop {
-            sleep(CHECK_INTERVAL).await;
-            if self.cluster.stands_aside()
-                || (self.context.store.is_stalled(CHECK_INTERVAL)
-                    && !Box::pin(self.reachability.can_read(&self.context)).await)
-            {
-                return;
+        let Reachability { next_look, found_unfit, .. } = &self.reachability;
+        let look_for_all = async {
+            let mut due = next_look.lock().await;
+            loop {
+                let now = Instant::now();
+                due.take_if(|due| *due + CHECK_INTERVAL < now);
+                sleep_until(*due.get_or_insert(now + CHECK_INTERVAL)).await;
+                let is_unfit = self.cluster.stands_aside()
+                    || (self.context.store.is_stalled(CHECK_INTERVAL)
+                        && !Box::pin(self.reachability.can_read(&self.context)).await);
+                *due = None;
+                if is_unfit {
+                    return found_unfit.notify_waiters();
+                }
             }
+        };
+        tokio::select! {
+            biased;
+            () = found_unfit.notified() => {}
+            () = look_for_all => {}
         }
     }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{Request, Response, Version};
 use axum_server::accept::Accept;
+use cellsync_protocol::routes::TLS_RECORD_BYTES;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -30,8 +31,8 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const HEADERS_FRAME: u8 = 1;
-/// A read that fills the server's buffer of 8 KiB doubles it, and each stream would keep 32 KiB.
-const GATHERED_READ_BYTES: usize = 8000;
+/// A read that fills the server's buffer doubles it, and each stream would keep 64 KiB.
+const GATHERED_READ_BYTES: usize = 16_000;
 
 /// Gives another acceptor a [`Socket`], and its requests that socket's [`Gatherer`].
 #[derive(Clone)]
@@ -177,6 +178,29 @@ impl<S: AsyncRead + Unpin> Limited<S> {
         buffer.advance(read);
         Poll::Ready(Ok(()))
     }
+
+    /// TLS gives one record at a time, and the server would wake the request's task for each.
+    fn poll_read_gathered(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut room = GATHERED_READ_BYTES.min(buffer.remaining());
+        let start = buffer.filled().len();
+        loop {
+            let before = buffer.filled().len();
+            let outcome = self.poll_read_at_most(context, buffer, room.min(TLS_RECORD_BYTES));
+            let read = buffer.filled().len() - before;
+            room -= read;
+            if read == 0 {
+                // The next read meets the same end.
+                return if before == start { outcome } else { Poll::Ready(Ok(())) };
+            }
+            if room == 0 || self.gatherer.awaited().is_none_or(|bytes| bytes == 0) {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
@@ -187,8 +211,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
     ) -> Poll<io::Result<()>> {
         let this = &mut *self;
         this.check_open(context)?;
-        if this.gatherer.is_gathering() {
-            return this.poll_read_at_most(context, buffer, GATHERED_READ_BYTES);
+        if this.gatherer.awaited().is_some() {
+            return this.poll_read_gathered(context, buffer);
         }
         if this.connection.is_exempt() {
             return Pin::new(&mut this.stream).poll_read(context, buffer);

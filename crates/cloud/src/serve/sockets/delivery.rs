@@ -20,6 +20,7 @@ use tokio::sync::{Semaphore, mpsc};
 use super::SILENCE;
 use super::connection::PATIENCE;
 use crate::admission::{Exchange, Unfinished};
+use crate::socket::OwnPace;
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// A connection buffers as much anyway.
@@ -50,12 +51,16 @@ pub(super) fn deliver(response: Response<Body>, exchange: Exchange) -> Response<
         // The router may have set the header already, and HTTP/2 clients refuse a reply with two.
         parts.headers.insert(CONTENT_LENGTH, length.into());
     }
-    let chunks = match length {
-        Some(..=SHORT_BYTES) => {
-            tokio::spawn(see_off(exchange.clone().follow(), LAST_BYTES_TIME));
-            body.into_data_stream().map_err(io::Error::other).left_stream()
-        }
-        _ => from_task(body, exchange.clone()).right_stream(),
+    let pace = parts.extensions.remove::<OwnPace>();
+    let chunks = if pace.is_some() || length.is_some_and(|length| length <= SHORT_BYTES) {
+        let exchange = exchange.clone().follow();
+        tokio::spawn(async move {
+            OptionFuture::from(pace.as_ref().map(OwnPace::ended)).await;
+            see_off(exchange, LAST_BYTES_TIME).await
+        });
+        body.into_data_stream().map_err(io::Error::other).left_stream()
+    } else {
+        from_task(body, exchange.clone()).right_stream()
     };
     let unsent = move |bytes| Bytes::from_owner(Unsent { bytes, _held: exchange.clone() });
     Response::from_parts(parts, Body::from_stream(chunks.map_ok(unsent)))

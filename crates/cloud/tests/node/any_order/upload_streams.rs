@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
-use cellsync_protocol::v2::upload_stream::{CONTENT_TYPE, Heartbeat, UploadLength};
+use cellsync_protocol::v2::upload_stream::{CONTENT_TYPE, Heartbeat, MAX_UNANSWERED, UploadLength};
 use cellsync_protocol::{Deferred, open, routes, sealed_len, v2};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
@@ -14,7 +14,7 @@ use tower::ServiceExt;
 
 use super::NORTH;
 use super::device::*;
-use crate::rig::{Cluster, Member};
+use crate::rig::{Cluster, Member, wait};
 
 struct OpenStream {
     body: UnboundedSender<Vec<u8>>,
@@ -147,4 +147,25 @@ async fn a_stream_that_sends_nothing_more_is_ended() {
         let end = async { while stream.next().await.is_some() {} };
         timeout(Duration::from_secs(60), end).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_cut_has_its_whole_frames_logged() {
+    let (node, device, mut stream) = open_stream().await;
+    let frames = [2, 3].map(|seq| home((1, seq), &[add(&seq.to_string(), seq)]));
+    let upload = body(&asking(&[(1, NORTH)]), &frames);
+    stream.send([&v2::seal(&UploadLength::of(&upload)), &upload[..upload.len() - 1]].concat());
+    stream.next().await;
+    drop(stream);
+    wait(1).await;
+    assert_eq!(all_logged(&node, &device).await, [(1, 2)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_answers_are_left_unread_takes_few_more_uploads_and_is_ended() {
+    let (node, device, stream) = open_stream().await;
+    (2..20).for_each(|seq| stream.send(upload(seq)));
+    wait(60).await;
+    assert!(stream.body.is_closed());
+    assert_eq!(all_logged(&node, &device).await, [(1, 1 + MAX_UNANSWERED as u64)]);
 }

@@ -85,6 +85,36 @@ async fn a_token_check_does_not_download_a_long_last_slot_but_notices_its_loss()
     assert_eq!(tablet.poll(&node, &Poll::default()).await.err(), Some(503));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_writer_indexes_and_publishes_its_held_captures_without_reading_their_slots_back() {
+    for tuning in [Tuning::default(), sharing(Tuning::default())] {
+        let cluster = Cluster::new(tuning);
+        let node = cluster.start().await;
+        node.hold("north").await;
+        let tablet = Tablet::enroll(&node, "t", "north").await;
+        for seq in 1..=100 {
+            tablet.capture(&node, seq).await;
+        }
+        // A writer keeps its newest slots whole.
+        *node.link.slow_names.lock() = Some(("north/slots/000000000000004", seconds(3600)));
+        wait(10).await;
+        let segments = cluster.stored("regions/north/ids").await;
+        assert_eq!(segments.len(), 3);
+        let delete = Tablet::frame((1, 101), None, &[delete("7")]);
+        tablet.upload(&node, &[1], &[delete]).await;
+        assert_eq!(node.ask("GET /v1/regions/north/records/t%2F7", json!(null)).await.0, 404);
+
+        cluster.kill(&node);
+        for name in segments.keys() {
+            cluster.objects.delete(&name.as_str().into()).await.unwrap();
+        }
+        let reader = cluster.start().await;
+        reader.promote_newest(["t/45"]).await;
+        wait(30).await;
+        assert_eq!(cluster.stored("regions/north/ids").await, segments);
+    }
+}
+
 /// Uploads one capture, and gives the reply's witnesses or else its status.
 async fn upload(
     tablet: &Tablet,

@@ -17,6 +17,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
+use axum::http::HeaderValue;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -66,16 +67,31 @@ pub(super) async fn upload(
     let caller = access.caller(&cloud, request.headers()).expect("its token was checked");
     let dim = access.control().collection().map_or(0, |collection| collection.dim);
     let device = { access }.device;
-    let (parts, body) = request.into_parts();
-    let placed_by = if cloud.is_crowded(&region) { device.clone() } else { region.clone() };
-    let uploader = Uploader { cloud, region, parts, device, placed_by, caller, dim, _permit: permit };
+    let (mut parts, body) = request.into_parts();
+    if is_stream {
+        copy_out_of_buffer(&mut parts);
+    }
+    // A node of 0.4.0 places every device by its own name, and would send it back.
+    let is_spread = cloud.is_crowded(&region) || !cloud.cluster.is_of_one_build();
+    let placed_by = if is_spread { device.clone() } else { region.clone() };
+    let uploader =
+        Uploader { cloud, region, parts, device, placed_by, caller, dim, _permit: permit };
     if is_stream {
         return Ok(stream::answer(Arc::new(uploader), body));
     }
     let (cloud, caller) = (uploader.cloud.clone(), uploader.caller.clone());
-    let receive = async move { uploader.receive(body, reservation, body_end, Turn::default()).await };
+    let receive =
+        async move { uploader.receive(body, reservation, body_end, Turn::default()).await };
     // The server drops a request whose connection breaks, and the frames that did arrive with it.
     cloud.context.detach(caller.asks_for(Box::pin(receive))).await?
+}
+
+/// A request's head is slices of its connection's buffer. While they live, the body needs another.
+fn copy_out_of_buffer(head: &mut Parts) {
+    head.uri = head.uri.to_string().parse().expect("it was a URI");
+    for value in head.headers.values_mut() {
+        *value = HeaderValue::from_bytes(value.as_bytes()).expect("it was a header's value");
+    }
 }
 
 /// Uploads that were let in with no memory would all want theirs a few seconds later.

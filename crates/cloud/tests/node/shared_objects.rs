@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::rig::*;
 use crate::storage::acknowledge_all;
+use crate::upgrade::start_node_of;
 
 /// Every upload goes into a shared object.
 pub fn sharing(tuning: Tuning) -> Tuning {
@@ -41,8 +42,7 @@ async fn a_regions_bytes_stay_with_the_nodes_that_receive_them() {
 }
 
 /// Three nodes, and where one of them sends the uploads of each of a region's 90 tablets.
-async fn upload_hints(crowded_region_devices: usize) -> ([Member; 3], Vec<String>) {
-    let cluster = Cluster::new(Tuning { crowded_region_devices, ..Tuning::default() });
+async fn upload_hints(cluster: &Cluster) -> ([Member; 3], Vec<String>) {
     let nodes = [cluster.start().await, cluster.start().await, cluster.start().await];
     nodes[0].hold("north").await;
     let (mut tablets, mut hints) = (Vec::new(), Vec::new());
@@ -60,7 +60,8 @@ async fn upload_hints(crowded_region_devices: usize) -> ([Member; 3], Vec<String
 
 #[tokio::test(start_paused = true)]
 async fn a_crowded_regions_devices_are_spread_over_the_live_nodes() {
-    let (nodes, hints) = upload_hints(89).await;
+    let cluster = Cluster::new(Tuning { crowded_region_devices: 89, ..Tuning::default() });
+    let (nodes, hints) = upload_hints(&cluster).await;
     for node in &nodes {
         assert!(hints.iter().filter(|url| **url == node.url).count() >= 20);
     }
@@ -68,11 +69,20 @@ async fn a_crowded_regions_devices_are_spread_over_the_live_nodes() {
 
 #[tokio::test(start_paused = true)]
 async fn any_other_regions_devices_are_sent_to_its_writer() {
-    let (nodes, hints) = upload_hints(90).await;
+    let cluster = Cluster::new(Tuning { crowded_region_devices: 90, ..Tuning::default() });
+    let (nodes, hints) = upload_hints(&cluster).await;
     for node in &nodes {
         let sent_here = hints.iter().filter(|url| **url == node.url).count();
         assert_eq!(sent_here as f64, node.metric("cellsync_captures_total").await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_a_node_of_the_last_release_devices_are_placed_as_that_places_them() {
+    let cluster = Cluster::new(Tuning::default());
+    let _old = start_node_of(&cluster, "0.4.0", 4, seconds(1) / 2).await;
+    let (nodes, hints) = upload_hints(&cluster).await;
+    assert!(nodes.iter().all(|node| hints.contains(&node.url)));
 }
 
 #[tokio::test(start_paused = true)]

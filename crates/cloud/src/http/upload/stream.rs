@@ -177,7 +177,8 @@ fn uploads<'a>(
         let work = async move {
             let (Uploader { cloud, region, device, .. }, length) = (uploader, length?);
             check_rate(cloud, device)?;
-            let (reservation, body) = (reserve(cloud, region, length)?, Source::take(source, length));
+            let (reservation, body) =
+                (reserve(cloud, region, length)?, Source::take(source, length));
             uploader.receive(body, reservation, BodyEnd::default(), turn).await
         };
         Some((work.map(|answer| (answer, room)).boxed(), next_turn))

@@ -1,7 +1,7 @@
 //! Getting a reply to its client, or else letting go of it.
 //!
 //! A server looks at a reply only while its client has room for more, so it would never notice one
-//! that stalls. A task therefore owns each long reply, and passes it on in small copies, one at a time.
+//! that stalls. A task therefore owns each long reply, and passes it on in small chunks, one at a time.
 
 use std::io;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::SILENCE;
 use super::connection::PATIENCE;
-use crate::admission::{Exchange, Unfinished};
+use crate::admission::{Connection, Exchange, Unfinished};
 use crate::socket::OwnPace;
 
 const CHUNK_BYTES: usize = 16 << 10;
@@ -76,7 +76,7 @@ fn from_task(body: Body, exchange: Exchange) -> impl futures::Stream<Item = io::
             biased;
             () = sender.closed() => false,
             Some(()) = revoked => false,
-            passed = pass_on(body, reader.as_ref(), &sender) => passed.is_some(),
+            passed = pass_on(body, reader.as_ref(), exchange.connection(), &sender) => passed.is_some(),
         };
         drop(sender);
         let time = if is_whole { LAST_BYTES_TIME } else { Duration::ZERO };
@@ -101,10 +101,14 @@ async fn see_off(exchange: Unfinished, time: Duration) -> Option<()> {
 async fn pass_on(
     body: Body,
     reader: Option<&Caller>,
+    connection: &Connection,
     sender: &mpsc::Sender<Option<Bytes>>,
 ) -> Option<()> {
     // Its records are read as it goes, and so after the request was checked.
     let unchecked = reader.filter(|_| body.size_hint().exact().is_none());
+    // A slice pins the whole reply for as long as the server has it. That is little longer than this
+    // task does, if the connection is closed for it or is another node's.
+    let may_slice = connection.is_exempt() && body.size_hint().exact().is_some();
     let (mut frames, mut pace) = (body.into_data_stream(), Pace::new(SILENCE));
     // The server would take several, and keep them for as long as a slow link needs.
     let turns = Arc::new(Semaphore::new(1));
@@ -116,8 +120,8 @@ async fn pass_on(
         while !rest.is_empty() {
             let turn = pace.wait_for(turns.clone().acquire_owned()).await?.ok()?;
             let length = rest.len().min(CHUNK_BYTES);
-            // A copy, as a slice would pin the whole.
-            let bytes = Bytes::copy_from_slice(&rest.split_to(length));
+            let slice = rest.split_to(length);
+            let bytes = if may_slice { slice } else { Bytes::copy_from_slice(&slice) };
             sender.send(Some(Bytes::from_owner(Unsent { bytes, _held: turn }))).await.ok()?;
             pace.moved(length);
         }
@@ -166,6 +170,19 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_secs(1), chunks.next()).await.is_err());
         drop(unsent);
         assert!(chunks.next().await.unwrap().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_is_not_copied_for_a_tablet_whose_connection_is_closed_if_it_stalls() {
+        let (connection, whole) = (Connections::default().admit(100).await, vec![0; 1 << 20]);
+        connection.note_serial();
+        let start = whole.as_ptr();
+        let reply = deliver(Response::new(Body::from(whole)), Exchange::begin(connection.clone()));
+        let mut chunks = reply.into_body().into_data_stream();
+        let unsent = chunks.next().await.unwrap().unwrap();
+        assert_eq!(unsent.as_ptr(), start);
+        sleep(SILENCE + 2 * PATIENCE).await;
+        assert!(connection.is_closed());
     }
 
     #[tokio::test(start_paused = true)]

@@ -47,8 +47,7 @@ So earlier counts were too high as well. That is mended, but was not measured ag
 
 In a profile after gathering, no function of ours took over 6%. The store's `GET`s took about 15%, calls between nodes 10%, writes to tablets 6% and handshakes 5%.
 
-- **One decoding.** Both decodings together took under 3%.
 - **One call to each writer for many uploads.** A trial gained 4%. But its answer waits for the slowest of fifty regions' turns, which adds about 250 ms to a usual confirmation and to a lost node's stall, and lets one stuck region hold up the rest.
-- **One task for a stream.** It still has three: the connection's, the reply's and one for each upload.
 - **Polls on the stream's connection.** That needs new messages on both sides.
-- **Sending a small region's uploads to its writer.** It would end most calls between nodes, but spreads the load less evenly. It is the next thing to try.
+
+One decoding, one task for a stream, and sending a small region's uploads to its writer [were built later](what-an-upload-costs.md).

@@ -40,4 +40,5 @@ A commit still fetches all of it and checks its checksum, in one request, since 
 ## What is left
 
 A commit takes two `GET`s and a `LIST`, or three `GET`s, so 460 commits take at least 920. The rest is mostly the control log and the nodes' heartbeats, by reading the code.
+The model is too short to show the slots that were then read back, which [a writer now remembers](what-an-upload-costs.md).
 The aim of 1,000 needs fewer commits, which would delay confirmations. We expected `LIST`s to fall, and they rose by two fifths, as polls are now answered by each commit.

@@ -60,8 +60,8 @@ pub struct Tuning {
     pub upload_object_bytes: usize,
     /// The least time between a node's objects of uploads that aren't full.
     pub upload_object_delay: Duration,
-    /// A region with more devices has its downloads spread over all nodes. The others' go to their
-    /// writers, so that each pack is read and cached once.
+    /// A region with more devices has them spread over all nodes. The others' go to their writers, so
+    /// that each pack is read and cached once, and no upload needs a call between nodes.
     pub crowded_region_devices: usize,
     /// How many large regions a verification or a restore works on at once. Two leave a node half of
     /// its calls of the store for other work.

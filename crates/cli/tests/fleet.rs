@@ -78,6 +78,9 @@ fn a_load_in_several_processes_finds_its_captures_in_a_store_that_drops_them() {
         assert!(stdout.contains("Clients 40, regions 4,"), "{stdout}");
         assert!(stdout.contains("passed, on every log and 4 of 4 feeds"), "{stdout}");
         assert_eq!(stdout.contains(all_arrived), is_whole, "{stdout}");
+        let (_, ending) = stdout.split_once("Where the time went").unwrap();
+        assert_eq!(ending.contains("40 clients took "), is_whole, "{stdout}");
+        assert!(ending.len() < 1800, "{stdout}");
     }
 }
 

@@ -12,6 +12,8 @@ pub struct Metrics {
     pub puts: u64,
     /// The listings among those.
     pub lists: u64,
+    /// What all those calls took.
+    pub store_ms: u64,
     pub read_bytes: u64,
     pub written_bytes: u64,
     /// It is 0 if the node doesn't say.
@@ -28,10 +30,13 @@ impl Metrics {
             page.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok()).unwrap_or(0.0)
         };
         let calls = |kind| value(&format!(r#"store_call_seconds_count{{kind="{kind}"}}"#)) as u64;
+        let time = |kind| value(&format!(r#"store_call_seconds_sum{{kind="{kind}"}}"#));
         Metrics {
             gets: calls("get"),
             puts: calls("put") + calls("create") + calls("list"),
             lists: calls("list"),
+            store_ms: (1000.0 * ["get", "put", "create", "list"].map(time).iter().sum::<f64>())
+                as u64,
             read_bytes: value("store_read_bytes_total") as u64,
             written_bytes: value("store_written_bytes_total") as u64,
             cpu_ms: (1000.0 * value("cpu_seconds_total")) as u64,
@@ -53,6 +58,7 @@ impl Metrics {
             gets: counters(self.gets, other.gets),
             puts: counters(self.puts, other.puts),
             lists: counters(self.lists, other.lists),
+            store_ms: counters(self.store_ms, other.store_ms),
             read_bytes: counters(self.read_bytes, other.read_bytes),
             written_bytes: counters(self.written_bytes, other.written_bytes),
             cpu_ms: counters(self.cpu_ms, other.cpu_ms),

@@ -1,6 +1,7 @@
 //! This part's light clients, from their enrolment until they have caught up and drained.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use rand::RngExt;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
 
+use super::activity::Spent;
 use super::client::LightClient;
 use super::logs::Confirmed;
 use super::meter::Meter;
@@ -183,7 +185,8 @@ impl Clients {
                 let (now, seconds) = (last.1, (second - since) as u32);
                 let driver_cpu = (now.driver_cpu - before.driver_cpu) / seconds;
                 let stand_in_cpu = now.stand_in_cpu.saturating_sub(before.stand_in_cpu) / seconds;
-                let tally = Tally { driver_cpu, stand_in_cpu, ..now };
+                let spent = self.sample_activities(&(since..second));
+                let tally = Tally { driver_cpu, stand_in_cpu, spent, ..now };
                 (since..second).for_each(|second| shared.results.lock().count(second, &tally));
             }
         }
@@ -191,9 +194,10 @@ impl Clients {
             let (is_done, usage) = (is_done(meter), meter.radio.usage());
             // One that was given up on counts with the time that it has had.
             let [caught_up, drained] = meter.milestones().map(|then| then.unwrap_or(usage));
-            let longest_wait = meter.longest_wait();
+            let (longest_wait, course) = (meter.longest_wait(), meter.course());
             let mut results = shared.results.lock();
             results.finish_client(caught_up, drained, usage, longest_wait);
+            results.courses.push(course);
             if shared.layout.runs_to_the_end {
                 results.verdicts.expect(Promise::Convergence, is_done, || {
                     format!("{name} was given up on; its last error: {:?}", syncer.last_error())
@@ -202,6 +206,13 @@ impl Clients {
         }
         shared.results.lock().driver_cores =
             (cpu_time() - cpu_before).div_duration_f64(shared.elapsed());
+    }
+
+    fn sample_activities(&self, seconds: &Range<u64>) -> Spent {
+        let (mut spent, now) = (Spent::default(), Instant::now());
+        let activities = self.meters().filter_map(|meter| meter.sample(now, seconds));
+        activities.for_each(|activity| spent[activity as usize] += 1);
+        spent
     }
 
     /// What the driver and its stand-in for S3 hold now, and the processor time that they have used.

@@ -1,25 +1,16 @@
-//! The figures that a load is judged by, in one table.
+//! The figures that a load is judged by, in a few lines.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::results::{Results, STARVED_AFTER, Tally};
 use crate::harness::Metrics;
-use crate::report::{Latencies, Table, row};
+use crate::report::Latencies;
 
 impl Results {
-    pub(super) fn figures(&self) -> Table {
-        let mut rows = vec![("In short", String::new())];
-        rows.extend(self.outcomes());
-        rows.extend(self.costs());
-        rows.push(("the checker", self.verdict()));
-        Table(rows.iter().map(|(name, value)| row([name, value])).collect())
-    }
-
-    fn sum(&self, span: &Range<usize>) -> Tally {
-        self.seconds[span.clone()].iter().fold(Tally::default(), Tally::plus)
+    pub(super) fn figures(&self) -> Vec<(&'static str, String)> {
+        [self.outcomes(), self.costs(), vec![("the checker", self.verdict())]].concat()
     }
 
     fn outcomes(&self) -> Vec<(&'static str, String)> {
@@ -31,23 +22,22 @@ impl Results {
             ("of the links, confirmed at the peak", share),
             ("a confirmation, p99", seconds(&self.confirmations.on_good_links, 0.99)),
         ];
-        if let Some(lost) = self.lost_at.map(|at| (at.as_secs() as usize).min(self.seconds.len())) {
+        if let Some(lost) = self.loss().map(|at| (at.as_secs() as usize).min(self.seconds.len())) {
             // A stall counts when it ends, which may be after the peak.
             let [before, after] = [peak.start.min(lost)..lost, lost..self.seconds.len()]
                 .map(|span| self.sum(&span).longest_stall.as_secs_f64());
             let stalls = format!("{after:.1} s, and {before:.1} s before");
             rows.push(("a client's longest stall after the loss", stalls));
         }
-        let mut so_far = 0;
-        let most_caught_up = self.seconds.iter().position(|tally| {
-            so_far += tally.caught_up;
-            100 * so_far >= 99 * self.clients
-        });
-        let caught_up = match most_caught_up {
+        let caught_up = match self.time_until(99, |it| it.caught_up) {
             Some(at) => {
-                format!("{} s, or {} of link-up time", at + 1, seconds(&self.caught_up, 0.99))
+                let up = seconds(&self.caught_up, 0.99);
+                format!("{} s, or {up} of link-up time", at.as_secs() + 1)
             }
-            None => format!("never: only {} did", HumanCount(all.caught_up)),
+            None => {
+                let count = self.courses.iter().filter(|it| it.caught_up.is_some()).count();
+                format!("never: only {} did", HumanCount(count as u64))
+            }
         };
         let (limit, longest) = (STARVED_AFTER.as_secs(), seconds(&self.longest_waits, 1.0));
         let starved = format!("{} waited over {limit} s; the longest {longest}", self.starved);
@@ -86,25 +76,21 @@ impl Results {
         };
         let for_a_client = |bytes: u64| DecimalBytes(bytes / self.clients).to_string();
         let rate = |calls: u64| HumanCount((calls as f64 / sampled) as u64);
+        let cost = |time, heap| format!("{}; {} a client", cpu(time), for_a_client(heap));
+        let sockets = sum.sockets as f64 / (length * self.clients) as f64;
         let mut rows = vec![
-            ("the nodes' seconds a GB", cpu(node_cpu)),
-            ("  their memory for a client", for_a_client(node_heap.sum())),
-            ("the driver's seconds a GB", cpu(sum.driver_cpu)),
-            ("  its memory for a client", for_a_client(most(|it| it.driver_heap_bytes))),
-            (
-                "a client's sockets",
-                format!("{:.2}", sum.sockets as f64 / (length * self.clients) as f64),
-            ),
-            (
-                "the store's GETs and LISTs a second",
-                format!("{} and {}", rate(nodes.gets), rate(nodes.lists)),
-            ),
+            ("the nodes' seconds a GB", cost(node_cpu, node_heap.sum())),
+            ("the driver's", cost(sum.driver_cpu, most(|it| it.driver_heap_bytes))),
         ];
         if self.are_logs_checked {
             let heap = self.seconds.iter().map(|it| it.stand_in_heap_bytes).max().unwrap_or(0);
-            rows.push(("the stand-in's seconds a GB", cpu(sum.stand_in_cpu)));
-            rows.push(("  its memory in all", DecimalBytes(heap).to_string()));
+            let cost = format!("{}; {} in all", cpu(sum.stand_in_cpu), DecimalBytes(heap));
+            rows.push(("the stand-in's", cost));
         }
+        rows.extend([
+            ("a client's sockets", format!("{sockets:.2}")),
+            ("GETs and LISTs a second", format!("{} and {}", rate(nodes.gets), rate(nodes.lists))),
+        ]);
         rows
     }
 

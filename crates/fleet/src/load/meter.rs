@@ -1,5 +1,6 @@
 //! Times one light client: its confirmations, its stalls, and when it caught up and drained.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Shared;
+use super::activity::{ACTIVITIES, Activity, Course};
 use super::radio::Radio;
 use super::results::{Confirmation, Tally};
 use super::transport::Observer;
@@ -42,12 +44,24 @@ struct State {
     installs: Vec<(u64, Time)>,
     /// How long each capture that it made online took to be confirmed.
     capture_delays: Vec<Duration>,
+    course: Course,
+    /// For each [`Activity`], the uploads and surveys that wait in it. Then the URL of the latest.
+    waiting: [u8; ACTIVITIES.len()],
+    url: usize,
+    /// Whether an upload was refused since the last confirmation.
+    lacks_seat: bool,
 }
 
 impl Meter {
     pub fn new(shared: &Arc<Shared>, radio: Radio, region: usize, head: RegionState) -> Meter {
         let drained = (shared.layout.backlog == 0).then(Usage::default);
-        let state = Mutex::new(State { drained, ..State::default() });
+        let course = Course {
+            drained: drained.map(|_| Duration::ZERO),
+            region,
+            last_second_at: vec![0; shared.destinations.count()],
+            ..Course::default()
+        };
+        let state = Mutex::new(State { drained, course, ..State::default() });
         Meter { shared: shared.clone(), radio: Arc::new(radio), region, head, state }
     }
 
@@ -68,9 +82,14 @@ impl Meter {
         let bytes = captures * state.made.1 / state.made.0;
         let sending = self.shared.link.time_for(bytes);
         state.drained = is_drained.then_some(usage);
+        state.lacks_seat = false;
+        let (course, at) = (&mut state.course, self.shared.elapsed());
+        course.first_confirmation.get_or_insert(at);
+        (course.confirmed, course.drained) =
+            (course.confirmed + captures, is_drained.then_some(at));
         self.shared.confirmed.fetch_add(captures, Relaxed);
         self.shared.results.lock().confirm(Confirmation {
-            at: self.shared.elapsed(),
+            at,
             region: self.region,
             captures,
             bytes,
@@ -97,8 +116,35 @@ impl Meter {
             && state.caught_up.is_none()
         {
             state.caught_up = Some(self.radio.usage());
-            self.count(Tally { caught_up: 1, ..Tally::default() });
+            state.course.caught_up = Some(self.shared.elapsed());
         }
+    }
+
+    /// Counts these `seconds` for what it is doing `now`, if it has reconnected and has yet to drain.
+    pub fn sample(&self, now: Instant, seconds: &Range<u64>) -> Option<Activity> {
+        let state = &mut *self.state.lock();
+        let (is_cut, is_sending) = self.radio.look(now).filter(|_| state.drained.is_none())?;
+        let waits_in = |activity| state.waiting[activity as usize] > 0;
+        let activity = match () {
+            () if is_cut => Activity::Cut,
+            () if waits_in(Activity::Handshake) => Activity::Handshake,
+            () if is_sending => Activity::Sending,
+            () if waits_in(Activity::Confirmation) => Activity::Confirmation,
+            () if waits_in(Activity::Survey) => Activity::Survey,
+            () if state.lacks_seat => Activity::Seat,
+            () => Activity::Backoff,
+        };
+        state.course.spent[activity as usize] += seconds.end - seconds.start;
+        if state.waiting.iter().any(|&count| count > 0) {
+            state.course.last_second_at[state.url] = seconds.end;
+        }
+        Some(activity)
+    }
+
+    pub fn course(&self) -> Course {
+        let state = self.state.lock();
+        let cuts = state.drained.unwrap_or_else(|| self.radio.usage()).cuts;
+        Course { cuts, ..state.course.clone() }
     }
 
     /// Its link as it was when the client had caught up, and when it had drained.
@@ -132,16 +178,39 @@ impl Observer for Meter {
         *left = Some(left.map_or(moment, |earlier| earlier.min(moment)));
     }
 
+    fn began_waiting(&self, activity: Activity, url: usize) {
+        let state = &mut *self.state.lock();
+        state.waiting[activity as usize] += 1;
+        state.url = url;
+    }
+
+    fn ended_waiting(&self, activity: Activity) {
+        self.state.lock().waiting[activity as usize] -= 1;
+    }
+
+    fn shook_hands(&self, took: Duration) {
+        self.shared.results.lock().handshakes.add(took);
+    }
+
+    fn answered(&self) {
+        self.state.lock().course.first_answer.get_or_insert_with(|| self.shared.elapsed());
+    }
+
     fn connected(&self) {
         self.count(Tally { connections: 1, ..Tally::default() });
     }
 
     fn failed(&self, status: Option<StatusCode>) {
+        if status == Some(StatusCode::TOO_MANY_REQUESTS) {
+            let state = &mut *self.state.lock();
+            state.lacks_seat |= state.waiting[Activity::Confirmation as usize] > 0;
+        }
         let refused = u64::from(status.is_some_and(is_refusal));
         self.count(Tally { refused, failed: 1 - refused, ..Tally::default() });
     }
 
-    fn polled(&self, status: StatusCode) {
+    fn polled(&self, status: StatusCode, took: Option<Duration>) {
+        took.into_iter().for_each(|took| self.shared.results.lock().polls.add(took));
         self.count(Tally {
             polls: 1,
             refused_polls: is_refusal(status).into(),

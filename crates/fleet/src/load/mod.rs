@@ -3,6 +3,8 @@
 //! It is an ordinary [shift change](crate::shift) of a few real tablets, whose regions also have
 //! thousands of [light clients](client). Afterwards every capture is looked for.
 
+mod activity;
+mod breakdown;
 mod captures;
 mod client;
 mod clients;

@@ -109,6 +109,14 @@ impl Radio {
         }
     }
 
+    /// Whether it is cut now, and whether it is busy towards the cloud. There is none before it comes up.
+    pub fn look(&self, now: Instant) -> Option<(bool, bool)> {
+        let mut state = self.state.lock();
+        state.advance(now);
+        let is_sending = state.free_at[Direction::Up as usize] + TIMER_SLACK > now;
+        (now >= self.began).then(|| (state.cut.contains(&now), is_sending))
+    }
+
     /// Decides whether the reply that has just begun is lost.
     pub fn loses_reply(&self) -> bool {
         let state = &mut *self.state.lock();

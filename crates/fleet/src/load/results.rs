@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::activity::{self, Course, Spent};
 use super::clients::RAMP;
 use super::nodes::NodeLog;
 use super::online::Period;
@@ -29,6 +30,11 @@ pub struct Results {
     pub(super) confirmations: Waits,
     /// Link-up time between a client's confirmations, less the time to send what they confirmed.
     pub(super) stalls: Waits,
+    /// From the first try of a connection until it can take a request.
+    pub(super) handshakes: Latencies,
+    /// Those that the cloud wasn't asked to hold, until their replies began.
+    pub(super) polls: Latencies,
+    pub(super) courses: Vec<Course>,
     /// In link-up time.
     pub(super) caught_up: Latencies,
     pub(super) drained: Latencies,
@@ -117,8 +123,8 @@ pub struct Tally {
     pub failed: u64,
     pub polls: u64,
     pub refused_polls: u64,
-    pub caught_up: u64,
     pub drained: u64,
+    pub spent: Spent,
     pub driver_cpu: Duration,
     pub stand_in_cpu: Duration,
     /// These three are gauges, so a sum of seconds has to be divided by their number.
@@ -140,8 +146,8 @@ impl Tally {
             failed: self.failed + other.failed,
             polls: self.polls + other.polls,
             refused_polls: self.refused_polls + other.refused_polls,
-            caught_up: self.caught_up + other.caught_up,
             drained: self.drained + other.drained,
+            spent: activity::add(self.spent, &other.spent),
             driver_cpu: self.driver_cpu + other.driver_cpu,
             stand_in_cpu: self.stand_in_cpu + other.stand_in_cpu,
             sockets: self.sockets + other.sockets,
@@ -203,6 +209,9 @@ impl Results {
         self.clients += other.clients;
         self.confirmations.merge(&other.confirmations);
         self.stalls.merge(&other.stalls);
+        self.handshakes.merge(&other.handshakes);
+        self.polls.merge(&other.polls);
+        self.courses.extend(other.courses);
         self.caught_up.merge(&other.caught_up);
         self.drained.merge(&other.drained);
         self.longest_waits.merge(&other.longest_waits);
@@ -219,7 +228,7 @@ impl Results {
             .zip(other.region_ticks)
             .for_each(|(ours, theirs)| ours.extend(theirs));
         if self.nodes.is_empty() {
-            self.nodes = other.nodes;
+            (self.nodes, self.lost_at) = (other.nodes, other.lost_at);
         }
         self.statuses.merge(&other.statuses);
         self.online.iter_mut().zip(&other.online).for_each(|(ours, theirs)| ours.merge(theirs));
@@ -227,6 +236,15 @@ impl Results {
         self.driver_lateness.merge(&other.driver_lateness);
         self.verdicts.merge(other.verdicts);
         self.tablets.as_mut().zip(other.tablets).map_or(Ok(()), |(ours, theirs)| ours.merge(theirs))
+    }
+
+    /// When the first node was lost, by the run itself or otherwise.
+    pub(super) fn loss(&self) -> Option<Duration> {
+        self.lost_at.or(self.nodes.iter().filter_map(NodeLog::lost_at).min())
+    }
+
+    pub(super) fn sum(&self, span: &Range<usize>) -> Tally {
+        self.seconds[span.clone()].iter().fold(Tally::default(), Tally::plus)
     }
 
     /// The seconds from when every client has begun to upload until one in a hundred has drained.

@@ -6,8 +6,7 @@ use std::ops::Range;
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::DAY;
-use super::nodes::NodeLog;
-use super::results::{Results, Setting, Tally};
+use super::results::{Results, Setting};
 use crate::harness::Metrics;
 use crate::report::{Latencies, Table, row, verdict_table, wait_table};
 
@@ -71,8 +70,8 @@ impl Results {
     /// The peak, and if a node was lost in it, the times before and after that.
     pub(super) fn phases(&self) -> Vec<(String, Range<usize>)> {
         let peak = self.peak();
-        let lost = self.lost_at.or(self.nodes.iter().filter_map(NodeLog::lost_at).min());
-        let lost = lost.map(|at| at.as_secs() as usize + 1).filter(|second| peak.contains(second));
+        let lost =
+            self.loss().map(|at| at.as_secs() as usize + 1).filter(|second| peak.contains(second));
         let mut phases = vec![("the peak", peak.clone())];
         phases.extend(lost.into_iter().flat_map(|lost| {
             [("before the loss", peak.start..lost), ("after the loss", lost..peak.end)]
@@ -86,7 +85,7 @@ impl Results {
     fn timeline(&self) -> Table {
         let offered = self.clients as f64 * self.setting.link.mean_bytes_per_second();
         let line = |(name, span): (String, Range<usize>)| {
-            let sum = self.seconds[span.clone()].iter().fold(Tally::default(), Tally::plus);
+            let sum = self.sum(&span);
             let rate = |total| total / span.len() as u64;
             row([
                 &name,
@@ -216,8 +215,15 @@ impl fmt::Display for Results {
         let mut tables =
             vec![self.timeline(), self.cloud_table(), self.wait_table(), self.online_table()];
         tables.extend(self.tablets.iter().flat_map(|tablets| tablets.tables()));
-        tables.extend([verdict_table(&self.verdicts), self.figures()]);
+        tables.push(verdict_table(&self.verdicts));
         // A table with only its header is of something that wasn't run.
-        tables.iter().filter(|table| table.0.len() > 1).try_for_each(|table| write!(f, "\n{table}"))
+        tables
+            .iter()
+            .filter(|table| table.0.len() > 1)
+            .try_for_each(|table| write!(f, "\n{table}"))?;
+        writeln!(f, "\nWhere the time went")?;
+        self.write_breakdown(f)?;
+        writeln!(f, "\nIn short")?;
+        self.figures().iter().try_for_each(|(name, value)| writeln!(f, "  {name}: {value}"))
     }
 }

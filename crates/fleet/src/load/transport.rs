@@ -8,10 +8,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, ready};
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use cellsync_protocol::routes::TLS_RECORD_BYTES;
+use cellsync_protocol::routes::{HOLD_HEADER, TLS_RECORD_BYTES};
+use cellsync_protocol::sealed_len;
 use cellsync_sync::{Body, Transport, UploadPieces};
 use futures::{StreamExt, stream};
 use http::{HeaderValue, Request, Response, Uri, header};
@@ -26,11 +28,10 @@ use streams::StreamWatch;
 use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
+use super::activity::Activity;
 use super::radio::{Radio, Sent};
 use crate::harness::Endpoint;
 
-/// A longer upload than this has frames, and doesn't only ask for the marks.
-const HEAD_BYTES: usize = 200;
 /// rustls keeps so many for each host.
 const TLS_TICKETS: usize = 8;
 
@@ -42,11 +43,22 @@ pub trait Observer: Send + Sync {
     /// The client has opened a connection.
     fn connected(&self);
 
+    /// A connection is ready for its first request.
+    fn shook_hands(&self, took: Duration);
+
+    /// An upload or a survey has begun to wait for the URL in this place.
+    fn began_waiting(&self, activity: Activity, url: usize);
+
+    fn ended_waiting(&self, activity: Activity);
+
+    /// A request had a good status.
+    fn answered(&self);
+
     /// A request had an error status, or else no answer though the link was good.
     fn failed(&self, status: Option<http::StatusCode>);
 
-    /// A poll was answered.
-    fn polled(&self, status: http::StatusCode);
+    /// A poll was answered. A held one has no time.
+    fn polled(&self, status: http::StatusCode, took: Option<Duration>);
 }
 
 /// Where all the clients can connect to.
@@ -68,6 +80,10 @@ impl Destinations {
         tls.alpn_protocols = vec![b"http/1.1".into()];
         tls.max_fragment_size = Some(TLS_RECORD_BYTES);
         Ok(Destinations { endpoints: endpoints.to_vec(), tls })
+    }
+
+    pub fn count(&self) -> usize {
+        self.endpoints.len()
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -99,7 +115,8 @@ impl RadioTransport {
     }
 
     async fn connect(&self, endpoint: usize, uri: &Uri) -> io::Result<Connection> {
-        let destination = &self.destinations.endpoints[endpoint];
+        let (destination, began) = (&self.destinations.endpoints[endpoint], Instant::now());
+        let _waiting = is_upload(uri).then(|| self.wait(Activity::Handshake, endpoint));
         let socket = self.radio.connect(destination.address).await?;
         self.observer.connected();
         let sent = socket.sent.clone();
@@ -109,7 +126,13 @@ impl RadioTransport {
         } else {
             Box::new(socket)
         };
+        self.observer.shook_hands(began.elapsed());
         Ok(Connection { endpoint, io, sent })
+    }
+
+    fn wait(&self, activity: Activity, endpoint: usize) -> Waiting {
+        self.observer.began_waiting(activity, endpoint);
+        Waiting { observer: self.observer.clone(), activity }
     }
 
     /// A connection for `request`, with the pool that it goes back to.
@@ -138,18 +161,23 @@ impl RadioTransport {
     async fn exchange(&self, mut request: Request<Bytes>) -> io::Result<Response<Body>> {
         let (connection, idle) = self.route(&mut request).await?;
         let bytes = request.body().len();
-        let _watch = (request.uri().path().ends_with("/upload") && bytes > HEAD_BYTES).then(|| {
+        let activity = is_upload(request.uri()).then(|| match sealed_len(request.body()) {
+            Ok(head_bytes) if head_bytes < bytes => Activity::Confirmation,
+            _ => Activity::Survey,
+        });
+        let _watch = (activity == Some(Activity::Confirmation)).then(|| {
             let (sent, total) = (connection.sent.clone(), connection.sent.lock().bytes + bytes);
             UploadWatch { observer: &*self.observer, sent, total }
         });
-        self.send_on(connection, idle, request.map(RequestBody::Whole)).await
+        self.send_on(connection, idle, request.map(RequestBody::Whole), activity).await
     }
 
     async fn stream(&self, mut request: Request<UploadPieces>) -> io::Result<Response<Body>> {
         let (connection, idle) = self.route(&mut request).await?;
         let watch = StreamWatch::new(self.radio.clone(), self.observer.clone());
         let request = request.map(|pieces| RequestBody::Chunks(watch.request_body(pieces)));
-        Ok(self.send_on(connection, idle, request).await?.map(|body| watch.reply_body(body)))
+        let reply = self.send_on(connection, idle, request, Some(Activity::Confirmation)).await?;
+        Ok(reply.map(|body| watch.reply_body(body)))
     }
 
     async fn send_on(
@@ -157,13 +185,16 @@ impl RadioTransport {
         Connection { endpoint, io, sent }: Connection,
         idle: Arc<Pool>,
         request: Request<RequestBody>,
+        activity: Option<Activity>,
     ) -> io::Result<Response<Body>> {
+        let waiting = activity.map(|activity| self.wait(activity, endpoint));
         let (head, exchange) = Exchange::begin(io, request).await?.into_parts();
         if self.radio.loses_reply() {
             return Err(io::ErrorKind::ConnectionReset.into());
         }
         let mut open = Some(exchange);
         let body = stream::poll_fn(move |context| {
+            let _until_the_body_is_dropped = &waiting;
             let Some(exchange) = &mut open else { return Poll::Ready(None) };
             let chunk = ready!(exchange.poll_body(context));
             let ended = open.take_if(|exchange| chunk.is_err() || exchange.is_over());
@@ -183,7 +214,7 @@ impl RadioTransport {
         let faults_before = self.radio.usage().faults();
         let reply = reply.await;
         match &reply {
-            Ok(reply) if reply.status().is_success() => {}
+            Ok(reply) if reply.status().is_success() => self.observer.answered(),
             Ok(reply) => self.observer.failed(Some(reply.status())),
             Err(error) if error.kind() == io::ErrorKind::NetworkUnreachable => {}
             Err(_) if self.radio.usage().faults() > faults_before => {}
@@ -197,9 +228,10 @@ impl RadioTransport {
 impl Transport for RadioTransport {
     async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
         let is_poll = request.uri().path().ends_with("/poll");
+        let began = (!request.headers().contains_key(HOLD_HEADER)).then(Instant::now);
         let reply = self.observe(self.exchange(request)).await?;
         if is_poll {
-            self.observer.polled(reply.status());
+            self.observer.polled(reply.status(), began.map(|began| began.elapsed()));
         }
         Ok(reply)
     }
@@ -221,6 +253,22 @@ impl Transport for RadioTransport {
 impl std::fmt::Debug for RadioTransport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("RadioTransport").field("radio", &self.radio).finish_non_exhaustive()
+    }
+}
+
+fn is_upload(uri: &Uri) -> bool {
+    uri.path().ends_with("/upload")
+}
+
+/// A wait ends when this is dropped, however its request does.
+struct Waiting {
+    observer: Arc<dyn Observer>,
+    activity: Activity,
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        self.observer.ended_waiting(self.activity);
     }
 }
 

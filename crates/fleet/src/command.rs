@@ -36,6 +36,8 @@ enum Other {
     Share(share::Plan),
     /// Serve a stand-in for S3 from memory, which answers as late as a bucket does
     Bucket(bucket::Plan),
+    /// Time running stand-ins alone, with the calls that nodes make at a shift change
+    BucketTrial(bucket::trial::Plan),
     /// Show saved results, and join those of a run's parts
     Report {
         /// Files written by --json
@@ -78,6 +80,7 @@ pub fn fleet(args: FleetArgs) -> Result<()> {
             publish(&plan.deployment.json, &None, || share::run(plan).map(Outcome::Share))
         }
         Some(Other::Bucket(plan)) => bucket::serve(plan),
+        Some(Other::BucketTrial(plan)) => bucket::trial::run(plan),
         Some(Other::Report { files, json, html }) => publish(json, html, || {
             let mut outcome = Outcome::read(&files[0])?;
             files[1..].iter().try_for_each(|file| outcome.merge(Outcome::read(file)?))?;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cellsync_protocol::v2::{open, seal};
 use cellsync_protocol::{FORMAT, Kind, sealed_len};
 use memchr::memmem;
+use serde::{Deserialize, Serialize};
 
 use crate::load::{Captures, Recipe};
 
@@ -21,6 +22,8 @@ pub struct Contents {
     len: usize,
 }
 
+/// Some frames of one client, end to end.
+#[derive(Serialize, Deserialize)]
 struct Dropped {
     place: Range<u32>,
     /// How many of the kept bytes come before it.
@@ -31,7 +34,7 @@ struct Dropped {
 impl Contents {
     /// Without `captures`, it keeps all.
     pub fn new(bytes: &[u8], captures: Option<&Captures>) -> Contents {
-        let (mut kept, mut dropped) = (Vec::new(), Vec::new());
+        let (mut kept, mut dropped) = (Vec::new(), Vec::<Dropped>::new());
         let (mut taken, mut searched) = (0, 0);
         let finder = memmem::Finder::new(FRAME_START);
         while let Some(captures) = captures.filter(|_| u32::try_from(bytes.len()).is_ok())
@@ -42,10 +45,35 @@ impl Contents {
             kept.extend_from_slice(&bytes[taken..start]);
             (taken, searched) = (start + len, start + len);
             let (place, kept_before) = (start as u32..taken as u32, kept.len() as u32);
-            dropped.push(Dropped { place, kept_before, recipe });
+            if let Some(last) = dropped.last_mut()
+                && last.place.end == place.start
+                && last.recipe.take_in(&recipe)
+            {
+                last.place.end = place.end;
+            } else {
+                dropped.push(Dropped { place, kept_before, recipe });
+            }
         }
         let kept = [&kept, &bytes[taken..]].concat().into();
         Contents { kept, dropped: dropped.into(), len: bytes.len() }
+    }
+
+    /// What a [gateway](super::gateway) sends in place of the object.
+    pub fn to_wire(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(&self.dropped).expect("it is plain data");
+        bytes.extend_from_slice(&self.kept);
+        bytes
+    }
+
+    pub fn from_wire(bytes: &[u8]) -> Option<Contents> {
+        let (dropped, kept) = postcard::take_from_bytes::<Vec<Dropped>>(bytes).ok()?;
+        let (mut end, mut kept_so_far) = (0, 0);
+        for Dropped { place, kept_before, .. } in &dropped {
+            kept_so_far += place.start.checked_sub(end).filter(|_| !place.is_empty())?;
+            end = (kept_so_far == *kept_before).then_some(place.end)?;
+        }
+        let len = end as usize + kept.len().checked_sub(kept_so_far as usize)?;
+        Some(Contents { kept: Bytes::copy_from_slice(kept), dropped: dropped.into(), len })
     }
 
     pub fn len(&self) -> usize {
@@ -65,10 +93,13 @@ impl Contents {
         };
         let mut bytes = Vec::with_capacity(end - start);
         for Dropped { place, kept_before, recipe } in within {
-            let (kept_before, offset) = (*kept_before as usize, place.start as usize);
+            let (kept_before, mut offset) = (*kept_before as usize, place.start as usize);
             bytes.extend_from_slice(&self.kept[kept_at.min(kept_before)..kept_before]);
-            let frame = seal(&captures.remake(recipe));
-            bytes.extend(&frame[start.saturating_sub(offset)..frame.len().min(end - offset)]);
+            for frame in captures.remake(recipe).map(|frame| seal(&frame)) {
+                let [from, to] = [start, end].map(|at| at.saturating_sub(offset).min(frame.len()));
+                bytes.extend_from_slice(&frame[from..to]);
+                offset += frame.len();
+            }
             kept_at = kept_before;
         }
         bytes.extend_from_slice(&self.kept[kept_at..][..end - start - bytes.len()]);
@@ -80,7 +111,10 @@ impl Contents {
 fn recognize(bytes: &[u8], captures: &Captures) -> Option<(Recipe, usize)> {
     let sealed = bytes.get(..sealed_len(bytes).ok()?)?;
     let recipe = Recipe::of(&open(sealed).ok()?)?;
-    (seal(&captures.remake(&recipe)) == sealed).then_some((recipe, sealed.len()))
+    let mut frames = captures.remake(&recipe);
+    let (frame, is_only) = (frames.next()?, frames.next().is_none());
+    drop(frames);
+    (seal(&frame) == sealed && is_only).then_some((recipe, sealed.len()))
 }
 
 #[cfg(test)]
@@ -98,10 +132,13 @@ mod tests {
         let mut changed = frame(10..11);
         changed.writes[0].payload = Some("1".into());
         let [whole, single, changed] = [frame(1..9), frame(9..10), changed].map(|it| seal(&it));
-        let parts = [b"head", &single[..], &single, &changed, &whole, &single[..30]];
+        let parts = [b"head", &single[..], &single, &changed, &whole, &single, &single[..30]];
         let bytes = parts.concat();
-        let contents = Contents::new(&bytes, Some(&captures));
-        assert_eq!(contents.kept, [parts[0], parts[3], parts[5]].concat());
+        let wire = Contents::new(&bytes, Some(&captures)).to_wire();
+        let contents = Contents::from_wire(&wire).unwrap();
+        assert_eq!((contents.len(), contents.dropped.len()), (bytes.len(), 3));
+        assert!(Contents::from_wire(&wire[..wire.len() - contents.kept.len()]).is_none());
+        assert_eq!(contents.kept, [parts[0], parts[3], parts[6]].concat());
         for start in (0..bytes.len()).step_by(3) {
             for end in (start..bytes.len() + 20).step_by(13) {
                 let read = contents.read(start..end, Some(&captures));

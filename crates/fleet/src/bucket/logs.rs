@@ -183,7 +183,7 @@ mod tests {
     use super::*;
     use crate::check::Promise::{self, Drained, DurableWrites, ExactlyOnce};
     use crate::data::{Clusters, Shape};
-    use crate::load::{CAPTURE_INTERVAL, Layout, judge_logs};
+    use crate::load::{CAPTURE_INTERVAL, Layout, judge_clients, judge_logs};
 
     const STREAM: StreamId = StreamId([1; 12]);
 
@@ -219,7 +219,10 @@ mod tests {
         let put = |(key, bytes): (_, Bytes)| (key, Arc::new(Contents::new(&bytes, Some(captures))));
         let logs = Store { objects: objects.into_iter().map(put).collect(), captures }.walk_logs();
         let confirmed = BTreeMap::from([(0, SeqSet::from(vec![(1, 25)]))]);
-        judge_logs(&Layout::of_one_client("north", 24), &confirmed, &logs).broken()
+        let layout = Layout::of_one_client("north", 24);
+        let mut verdicts = judge_logs(&layout, &logs);
+        verdicts.merge(judge_clients(&layout, &confirmed, &logs));
+        verdicts.broken()
     }
 
     #[test]

@@ -2,12 +2,14 @@
 //!
 //! A folder answers in microseconds, which hides every call that a node makes after another. It also
 //! spares a node the signing and the HTTP of its S3 client. This server has the calls that a node
-//! makes, under any bucket's name. It checks no signature, so it listens only on loopback.
+//! makes, under any bucket's name. It checks no signature, so it listens on loopback unless told otherwise.
 //!
 //! A load tells it its [`Captures`]. It then [drops their bytes](contents), and can [look for them](logs).
 
 mod contents;
+mod gateway;
 mod logs;
+pub mod trial;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,7 +17,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -24,11 +26,12 @@ use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::harness::{Endpoint, own_cpu_time};
 use crate::load::Captures;
 use contents::Contents;
 pub use logs::Logged;
@@ -40,9 +43,12 @@ const LIST_PAGE: usize = 1000;
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Plan {
-    /// A loopback address, which nodes get as AWS_ENDPOINT
+    /// What nodes get as AWS_ENDPOINT. Whoever can reach it can read and change every object
     #[arg(long, default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
+    /// Keep nothing, and pass each call on to the stand-in at this URL, less a load's captures
+    #[arg(long, value_name = "URL", value_parser = Endpoint::resolve, conflicts_with_all = ["get_ms", "put_ms"])]
+    gateway_to: Option<Endpoint>,
     /// Milliseconds that a read takes
     #[arg(long, default_value_t = 20)]
     get_ms: u16,
@@ -51,10 +57,22 @@ pub struct Plan {
     put_ms: u16,
 }
 
+/// A load's captures, once it has taught them.
+type Lesson = Arc<OnceLock<Captures>>;
+
+/// What a stand-in's process has used.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub heap_bytes: u64,
+}
+
 struct Buckets {
     /// By `BUCKET/KEY`.
     objects: RwLock<BTreeMap<String, Object>>,
-    captures: OnceLock<Captures>,
+    captures: Lesson,
+    /// Each part of a load asks for the same walk, which takes minutes.
+    walked: Mutex<BTreeMap<String, Bytes>>,
     read_time: Duration,
     write_time: Duration,
 }
@@ -69,60 +87,80 @@ struct Object {
 
 /// Serves until the process is ended.
 pub fn serve(plan: &Plan) -> Result<()> {
-    ensure!(plan.listen.ip().is_loopback(), "it lets anyone in, so --listen must be on loopback");
+    if !plan.listen.ip().is_loopback() {
+        eprintln!("warning: whoever can reach {} can read and change every object", plan.listen);
+    }
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = tokio::net::TcpListener::bind(plan.listen).await;
         let listener = listener.with_context(|| format!("can't listen on {}", plan.listen))?;
         let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
-        Ok(axum::serve(listener, router(plan)).await?)
+        Ok(axum::serve(listener, router(plan)?).await?)
     })
 }
 
-fn router(plan: &Plan) -> Router {
+fn router(plan: &Plan) -> Result<Router> {
+    let captures = Lesson::default();
+    let calls_of_s3 = match &plan.gateway_to {
+        Some(keeper) => gateway::router(keeper.clone(), captures.clone())?,
+        None => keeper(plan, captures.clone()),
+    };
+    let usage = async || {
+        Json(Usage { cpu: own_cpu_time(), heap_bytes: cellsync_host::heap_bytes().unwrap_or(0) })
+    };
+    Ok(calls_of_s3
+        .route("/healthz", get(()))
+        .route("/-/usage", get(usage))
+        .route("/-/captures/{dim}", put(learn_captures).with_state(captures))
+        .layer(DefaultBodyLimit::disable()))
+}
+
+fn keeper(plan: &Plan, captures: Lesson) -> Router {
     let [read_time, write_time] =
         [plan.get_ms, plan.put_ms].map(u64::from).map(Duration::from_millis);
+    let (objects, walked) = Default::default();
     Router::new()
-        .route("/healthz", get(()))
-        .route("/-/captures/{dim}", put(learn_captures))
         .route("/-/logs/{bucket}", get(walk_logs))
         .route("/{bucket}", get(list).post(delete_many))
         .route("/{bucket}/{*key}", get(read).put(write).delete(delete))
-        .layer(DefaultBodyLimit::disable())
-        .with_state(Arc::new(Buckets {
-            objects: RwLock::default(),
-            captures: OnceLock::new(),
-            read_time,
-            write_time,
-        }))
+        .with_state(Arc::new(Buckets { objects, captures, walked, read_time, write_time }))
 }
 
-/// Takes a load's [`Captures::pool`], once.
+/// Takes a load's [`Captures::pool`], and from then on no other.
 async fn learn_captures(
-    State(buckets): State<Arc<Buckets>>,
+    State(lesson): State<Lesson>,
     Path(dim): Path<u16>,
     pool: Bytes,
-) -> StatusCode {
+) -> (StatusCode, &'static str) {
     let block_bytes = usize::from(dim) * cellsync_sync::FRAME_WRITES * size_of::<f32>();
     if pool.is_empty() || !pool.len().is_multiple_of(block_bytes) {
-        return StatusCode::BAD_REQUEST;
+        return (StatusCode::BAD_REQUEST, "the pool must have whole frames");
     }
-    let captures = Captures::of_pool(dim.into(), bytemuck::pod_collect_to_vec(&pool));
-    buckets.captures.set(captures).map_or(StatusCode::CONFLICT, |()| StatusCode::OK)
+    let learn = || Captures::of_pool(dim.into(), bytemuck::pod_collect_to_vec(&pool));
+    let (known_dim, known) = lesson.get_or_init(learn).pool();
+    match known_dim == usize::from(dim) && pool == bytemuck::cast_slice::<_, u8>(known) {
+        true => (StatusCode::OK, ""),
+        false => (StatusCode::CONFLICT, "it has served another load, so restart it"),
+    }
 }
 
+/// Gives what each region's log has, as JSON.
 async fn walk_logs(
     State(buckets): State<Arc<Buckets>>,
     Path(bucket): Path<String>,
-) -> Result<Json<BTreeMap<String, Logged>>, StatusCode> {
-    let walk = move || {
-        let start = format!("{bucket}/");
+) -> Result<Bytes, StatusCode> {
+    let walk_once = move || {
+        let (captures, start) = (buckets.captures.get()?, format!("{bucket}/"));
         let own = |(name, object): (&String, &Object)| {
             Some((name.strip_prefix(&start)?.to_owned(), object.contents.clone()))
         };
-        let objects = buckets.objects.read().iter().filter_map(own).collect();
-        Some(Json(logs::Store { objects, captures: buckets.captures.get()? }.walk_logs()))
+        let walk = || {
+            let objects = buckets.objects.read().iter().filter_map(own).collect();
+            let logs = logs::Store { objects, captures }.walk_logs();
+            serde_json::to_vec(&logs).expect("it is plain data").into()
+        };
+        Some(buckets.walked.lock().entry(bucket).or_insert_with(walk).clone())
     };
-    let logs = tokio::task::spawn_blocking(walk).await.expect("walking doesn't panic");
+    let logs = tokio::task::spawn_blocking(walk_once).await.expect("walking doesn't panic");
     logs.ok_or(StatusCode::CONFLICT)
 }
 
@@ -170,8 +208,14 @@ async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let e_tag = format!("\"{:016x}\"", xxh3_64(&body));
-    let contents = Arc::new(Contents::new(&body, buckets.captures.get()));
+    let contents = match headers.contains_key(gateway::CONTENTS_HEADER) {
+        true => Contents::from_wire(&body),
+        false => Some(Contents::new(&body, buckets.captures.get())),
+    };
+    let Some(contents) = contents.map(Arc::new) else {
+        return refusal(StatusCode::BAD_REQUEST, "InvalidArgument");
+    };
+    let e_tag = format!("\"{:016x}\"", xxh3_64(&contents.to_wire()));
     drop(body);
     let name = format!("{bucket}/{key}");
     let store = || {
@@ -312,13 +356,20 @@ mod tests {
     use object_store::path::Path;
     use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
-    use super::{Plan, router};
+    use super::{Endpoint, Plan, router};
 
-    async fn start_stand_in() -> AmazonS3 {
+    async fn serve(gateway_to: Option<Endpoint>) -> Endpoint {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let plan = Plan { listen: listener.local_addr().unwrap(), get_ms: 0, put_ms: 0 };
-        tokio::spawn(axum::serve(listener, router(&plan)).into_future());
-        let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", plan.listen));
+        let plan =
+            Plan { listen: listener.local_addr().unwrap(), gateway_to, get_ms: 0, put_ms: 0 };
+        tokio::spawn(axum::serve(listener, router(&plan).unwrap()).into_future());
+        Endpoint::new(plan.listen, false)
+    }
+
+    /// Each call passes through a gateway.
+    async fn start_stand_in() -> AmazonS3 {
+        let gateway = serve(Some(serve(None).await)).await;
+        let builder = AmazonS3Builder::new().with_endpoint(gateway.url);
         let builder = builder.with_allow_http(true).with_skip_signature(true);
         builder.with_bucket_name("b").build().unwrap()
     }

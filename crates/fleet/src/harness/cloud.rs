@@ -67,7 +67,7 @@ impl<'a> Cloud<'a> {
             let cores = deployment.node_cores.map(|count| set_cores_aside(count, nodes));
             let cores = cores.transpose()?.unwrap_or(vec![Vec::new(); nodes]);
             stand_in = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
-            let bucket = stand_in.as_ref().map(|it| &it.server.endpoint);
+            let bucket = stand_in.as_ref().map(StandIn::keeper);
             let start = |index, cores: &Vec<_>| Node::start(harness, index, &key, bucket, cores);
             let nodes = for_each(&cores, nodes, start)?;
             let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();
@@ -195,14 +195,19 @@ impl<'a> Cloud<'a> {
             .try_fold(Metrics::default(), |sum, node| Ok(sum.plus(self.metrics_of(node)?)))
     }
 
+    /// Whether a [`Cloud::barrier`] needs no node.
+    pub fn can_meet_without_nodes(&self) -> bool {
+        self.meeting().is_some() || self.stand_in.is_some()
+    }
+
     /// Where the parts meet, if one of them has started the nodes and the other parts.
-    pub fn meeting(&self) -> Option<Meeting<'_>> {
+    fn meeting(&self) -> Option<Meeting<'_>> {
         let own = (!self.nodes.is_empty()).then(|| self.harness.folder());
         own.or(self.harness.deployment.meeting.as_deref()).map(Meeting)
     }
 
-    /// Waits until every part has called this for `stage`. Across machines, each leaves a record in one
-    /// small region, so they need no other way to reach each other.
+    /// Waits until every part has called this for `stage`. Across machines, each leaves a mark in the
+    /// stand-in for S3, or else a record in one small region, so they needn't reach each other.
     pub fn barrier(&self, stage: &str, part: Part) -> Result<()> {
         if part.total() == 1 {
             return Ok(());
@@ -210,9 +215,17 @@ impl<'a> Cloud<'a> {
         if let Some(meeting) = self.meeting() {
             return meeting.wait_for_all(stage, part);
         }
+        let deadline = self.harness.clock.now() + BARRIER_LIMIT;
+        if let Some(stand_in) = &self.stand_in {
+            stand_in.leave_mark(stage, part)?;
+            while stand_in.marks(stage)? < part.total() {
+                ensure!(self.harness.clock.now() < deadline, "some part never reached {stage}");
+                std::thread::sleep(BARRIER_POLL);
+            }
+            return Ok(());
+        }
         let region = format!("{}meeting", self.harness.deployment.prefix);
         let mark = |run| format!("{stage}-{run}");
-        let deadline = self.harness.clock.now() + BARRIER_LIMIT;
         self.harness.runtime.block_on(async {
             let vector = Vector(vec![1.0; self.dim]);
             let upsert =

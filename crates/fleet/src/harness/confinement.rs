@@ -4,7 +4,6 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -115,15 +114,6 @@ pub struct Footprint {
     /// What the page cache couldn't give it.
     pub read_bytes: u64,
     pub written_bytes: u64,
-}
-
-/// The processor time that a process has used.
-pub fn cpu_time_of(pid: u32) -> Option<Duration> {
-    /// Linux counts in these, whatever its own timer does.
-    const TICK: Duration = Duration::from_millis(10);
-    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let user_and_system = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    user_and_system.map(|ticks| Some(TICK * ticks.parse::<u32>().ok()?)).sum()
 }
 
 impl Footprint {

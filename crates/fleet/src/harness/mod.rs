@@ -16,12 +16,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -156,7 +157,7 @@ impl Harness {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["fleet", "bucket"]);
         let server = self.adopt("bucket", command, Confinement::default(), false)?;
-        server.start().map(|()| StandIn { server })
+        server.start().map(|()| StandIn { endpoints: vec![server.endpoint.clone()] })
     }
 
     /// Makes `command` one of the run's servers.
@@ -187,6 +188,11 @@ impl Drop for Harness {
     fn drop(&mut self) {
         self.resources.clear();
     }
+}
+
+/// The processor time that this process has used.
+pub fn own_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// Does blocking `work` on each item, on up to `threads` at once. It starts none after a failure.

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::TcpSocket;
 
 use super::Endpoint;
-use super::confinement::{Confinement, Footprint, cpu_time_of};
+use super::confinement::{Confinement, Footprint};
 
 const START_LIMIT: Duration = Duration::from_secs(120);
 const LOG_LINES_SHOWN: usize = 12;
@@ -104,10 +104,6 @@ impl Server {
 
     pub fn footprint(&self) -> Option<Footprint> {
         Footprint::of(self.child.lock().as_ref()?.id())
-    }
-
-    pub fn cpu_time(&self) -> Option<Duration> {
-        cpu_time_of(self.child.lock().as_ref()?.id())
     }
 
     fn log_tail(&self) -> String {

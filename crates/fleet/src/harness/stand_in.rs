@@ -1,40 +1,81 @@
-//! The [stand-in for S3](crate::bucket) that a run has started, and the calls that S3 lacks.
+//! A run's [stand-in for S3](crate::bucket), and the calls that S3 lacks.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ureq::http::Response;
 
-use super::Server;
+use super::Endpoint;
 use super::endpoint::{agent, trusting};
-use crate::bucket::Logged;
+use crate::bucket::{Logged, Usage};
+use crate::flags::Part;
 use crate::load::Captures;
 
 /// The one bucket that the nodes use.
 pub const BUCKET: &str = "fleet";
+/// The one in which the parts of a run leave their marks.
+const MEETING: &str = "meeting";
 const TIMEOUT: Duration = Duration::from_secs(1800);
+const USAGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct StandIn {
-    pub server: Arc<Server>,
+    /// The one that keeps the objects, and then its gateways.
+    pub endpoints: Vec<Endpoint>,
 }
 
 impl StandIn {
-    /// From now on it drops the bytes of these captures.
-    pub fn teach(&self, captures: &Captures) -> Result<()> {
-        let (dim, pool) = captures.pool();
-        let url = format!("{}/-/captures/{dim}", self.server.endpoint.url);
-        let reply =
-            agent(TIMEOUT, trusting(None)).put(url).send(bytemuck::cast_slice::<_, u8>(pool))?;
-        ensure!(reply.status().is_success(), "the stand-in for S3 answers {}", reply.status());
-        Ok(())
+    pub fn at(urls: &[String]) -> Result<StandIn> {
+        let endpoints = urls.iter().map(|url| Endpoint::resolve(url));
+        Ok(StandIn { endpoints: endpoints.collect::<Result<_>>()? })
     }
 
-    /// What each region's log has of them.
+    pub fn keeper(&self) -> &Endpoint {
+        &self.endpoints[0]
+    }
+
+    /// From now on it drops the bytes of these captures. The keeper must learn them before any gateway.
+    pub fn teach(&self, captures: &Captures) -> Result<()> {
+        let (dim, pool) = captures.pool();
+        self.endpoints.iter().try_for_each(|Endpoint { url, .. }| {
+            let request = agent(TIMEOUT, trusting(None)).put(format!("{url}/-/captures/{dim}"));
+            text_of(url, request.send(bytemuck::cast_slice::<_, u8>(pool))).map(drop)
+        })
+    }
+
+    /// What each region's log has of them. Only the first call walks, so nothing may be confirmed later.
     pub fn walk_logs(&self) -> Result<BTreeMap<String, Logged>> {
-        let url = format!("{}/-/logs/{BUCKET}", self.server.endpoint.url);
-        let mut reply = agent(TIMEOUT, trusting(None)).get(url).call()?;
-        let json = std::io::read_to_string(reply.body_mut().as_reader())?;
+        let json = get(self.keeper(), &format!("-/logs/{BUCKET}"), TIMEOUT)?;
         serde_json::from_str(&json).context("the stand-in for S3 can't walk the logs")
     }
+
+    pub fn usage_of(endpoint: &Endpoint) -> Result<Usage> {
+        Ok(serde_json::from_str(&get(endpoint, "-/usage", USAGE_TIMEOUT)?)?)
+    }
+
+    pub fn leave_mark(&self, stage: &str, part: Part) -> Result<()> {
+        let url = format!("{}/{MEETING}/{stage}/{}", self.keeper().url, part.number());
+        text_of(&url, agent(TIMEOUT, trusting(None)).put(&url).send_empty()).map(drop)
+    }
+
+    /// How many parts have left a mark for `stage`.
+    pub fn marks(&self, stage: &str) -> Result<u64> {
+        let listing = get(self.keeper(), &format!("{MEETING}?prefix={stage}/"), TIMEOUT)?;
+        Ok(listing.matches("<Key>").count() as u64)
+    }
+}
+
+fn get(Endpoint { url, .. }: &Endpoint, path: &str, timeout: Duration) -> Result<String> {
+    text_of(url, agent(timeout, trusting(None)).get(format!("{url}/{path}")).call())
+}
+
+fn text_of(url: &str, reply: Result<Response<ureq::Body>, ureq::Error>) -> Result<String> {
+    let mut reply = reply.with_context(|| format!("can't reach the stand-in for S3 at {url}"))?;
+    let text = std::io::read_to_string(reply.body_mut().as_reader())?;
+    ensure!(
+        reply.status().is_success(),
+        "the stand-in at {url} answers {}: {text}",
+        reply.status()
+    );
+    Ok(text)
 }

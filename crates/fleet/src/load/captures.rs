@@ -7,6 +7,7 @@ use cellsync_protocol::v2::{Frame, Scope, TIME_UNITS_PER_MS, Write, WriteId};
 use cellsync_protocol::{Dtype, PackedVectors, StreamId};
 use cellsync_sync::FRAME_WRITES;
 use rand::distr::{Alphanumeric, SampleString};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::data::Vectors;
@@ -34,7 +35,8 @@ pub struct Captures {
     notes: String,
 }
 
-/// All that it takes to make one frame of a client's backlog again.
+/// All that it takes to make some consecutive frames of a client's backlog again.
+#[derive(Serialize, Deserialize)]
 pub struct Recipe {
     client: u32,
     stream: StreamId,
@@ -53,6 +55,22 @@ impl Recipe {
             seqs: seq..seq + writes.len() as u32,
             first_time: writes[0].time,
         })
+    }
+
+    /// Goes on to make the frames of `next` too, if they are those that would follow its own.
+    pub fn take_in(&mut self, next: &Recipe) -> bool {
+        let end = self.seqs.end;
+        let follows = u64::from(end) % BLOCK == 1
+            && (self.client, self.stream, end) == (next.client, next.stream, next.seqs.start)
+            && self.time(end.into()) == next.first_time;
+        if follows {
+            self.seqs.end = next.seqs.end;
+        }
+        follows
+    }
+
+    fn time(&self, seq: u64) -> u64 {
+        self.first_time.wrapping_add((seq - u64::from(self.seqs.start)) * CAPTURE_INTERVAL)
     }
 }
 
@@ -108,10 +126,15 @@ impl Captures {
         Frame { first, scope: Scope::Home, writes: seqs.map(write).collect(), vectors }
     }
 
-    pub fn remake(&self, Recipe { client, stream, seqs, first_time }: &Recipe) -> Frame {
-        let (start, end) = (seqs.start.into(), seqs.end.into());
-        let time = |seq: u64| first_time.wrapping_add((seq - start) * CAPTURE_INTERVAL);
-        self.frame(*client as usize, *stream, start..end, time)
+    pub fn remake(&self, recipe: &Recipe) -> impl Iterator<Item = Frame> {
+        let mut seqs = u64::from(recipe.seqs.start)..recipe.seqs.end.into();
+        std::iter::from_fn(move || {
+            let rest = Some(seqs.clone()).filter(|rest| !rest.is_empty())?;
+            let frame =
+                self.frame(recipe.client as usize, recipe.stream, rest, |it| recipe.time(it));
+            seqs.start += frame.writes.len() as u64;
+            Some(frame)
+        })
     }
 
     fn block_of(&self, row: u64) -> usize {

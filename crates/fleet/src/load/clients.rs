@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use cellsync_protocol::{Manifest, Token};
 use cellsync_sync::{SyncOptions, Syncer};
 use rand::RngExt;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep_until};
 
 use super::activity::Spent;
@@ -22,7 +21,7 @@ use super::results::Tally;
 use super::shards::Shards;
 use super::{Plan, Shared};
 use crate::check::Promise;
-use crate::harness::for_each;
+use crate::harness::{for_each, own_cpu_time};
 use crate::history::RegionState;
 use crate::link::Quality;
 use crate::shift::Shift;
@@ -174,19 +173,18 @@ impl Clients {
         let total = shared.layout.backlog * self.all.len() as u64;
         let bar = harness.begin(format_args!("{} light clients reconnect", self.all.len()), total);
         let limit = Duration::from_secs(plan.stop_at_s.unwrap_or(plan.limit_s).into());
-        let (cpu_before, mut last) = (cpu_time(), (0, self.sample(shift)));
+        let (cpu_before, mut last) = (own_cpu_time(), (0, self.sample()));
         let is_done = |meter: &Meter| meter.milestones().iter().all(Option::is_some);
         while shared.elapsed() < limit && !self.meters().all(is_done) {
             std::thread::sleep(LOOK_EVERY);
             bar.set_position(shared.confirmed.load(Relaxed));
             let second = shared.elapsed().as_secs();
             if second > last.0 {
-                let (since, before) = std::mem::replace(&mut last, (second, self.sample(shift)));
+                let (since, before) = std::mem::replace(&mut last, (second, self.sample()));
                 let (now, seconds) = (last.1, (second - since) as u32);
                 let driver_cpu = (now.driver_cpu - before.driver_cpu) / seconds;
-                let stand_in_cpu = now.stand_in_cpu.saturating_sub(before.stand_in_cpu) / seconds;
                 let spent = self.sample_activities(&(since..second));
-                let tally = Tally { driver_cpu, stand_in_cpu, spent, ..now };
+                let tally = Tally { driver_cpu, spent, ..now };
                 (since..second).for_each(|second| shared.results.lock().count(second, &tally));
             }
         }
@@ -205,7 +203,7 @@ impl Clients {
             }
         }
         shared.results.lock().driver_cores =
-            (cpu_time() - cpu_before).div_duration_f64(shared.elapsed());
+            (own_cpu_time() - cpu_before).div_duration_f64(shared.elapsed());
     }
 
     fn sample_activities(&self, seconds: &Range<u64>) -> Spent {
@@ -215,17 +213,12 @@ impl Clients {
         spent
     }
 
-    /// What the driver and its stand-in for S3 hold now, and the processor time that they have used.
-    fn sample(&self, shift: &Shift) -> Tally {
-        let stand_in = shift.cloud.stand_in.as_ref().map(|it| &it.server);
+    /// What the driver holds now, and the processor time that it has used.
+    fn sample(&self) -> Tally {
         Tally {
-            driver_cpu: cpu_time(),
-            stand_in_cpu: stand_in.and_then(|it| it.cpu_time()).unwrap_or_default(),
+            driver_cpu: own_cpu_time(),
             sockets: open_sockets(),
             driver_heap_bytes: heap_bytes().saturating_sub(self.heap_before),
-            stand_in_heap_bytes: stand_in
-                .and_then(|it| it.footprint())
-                .map_or(0, |it| it.heap_bytes),
             ..Tally::default()
         }
     }
@@ -242,8 +235,4 @@ async fn time_the_timers(shared: Arc<Shared>) {
         sleep_until(due).await;
         shared.results.lock().driver_lateness.add(due.elapsed());
     }
-}
-
-fn cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

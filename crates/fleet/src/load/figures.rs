@@ -97,7 +97,14 @@ impl Results {
     fn verdict(&self) -> String {
         let verdict = if self.verdicts.broken().is_empty() { "passed" } else { "FAILED" };
         let logs = if self.are_logs_checked { "every log and " } else { "" };
-        format!("{verdict}, on {logs}{} of {} feeds", self.feeds_read, self.setting.regions)
+        let (read, regions) = (self.feeds_read, self.setting.regions);
+        let part = match self.setting.all_clients {
+            all if all > self.clients => {
+                format!(", but only for {} of {all} clients", self.clients)
+            }
+            _ => String::new(),
+        };
+        format!("{verdict}, on {logs}{read} of {regions} feeds{part}")
     }
 }
 

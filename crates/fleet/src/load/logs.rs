@@ -11,12 +11,9 @@ use crate::check::{Promise, Verdicts};
 /// By their clients' numbers, the captures that the cloud has confirmed.
 pub type Confirmed = BTreeMap<usize, SeqSet>;
 
-pub fn judge_logs(
-    layout: &Layout,
-    confirmed: &Confirmed,
-    logs: &BTreeMap<String, Logged>,
-) -> Verdicts {
-    let (mut verdicts, none) = (Verdicts::default(), SeqSet::default());
+/// Checks that the logs have nothing twice, and only what the clients of all parts have made.
+pub fn judge_logs(layout: &Layout, logs: &BTreeMap<String, Logged>) -> Verdicts {
+    let mut verdicts = Verdicts::default();
     let home = |client| &layout.regions[layout.region_of(client)];
     for (region, Logged { captures, faults }) in logs {
         faults.iter().for_each(|it| verdicts.expect(Promise::ExactlyOnce, false, || it.clone()));
@@ -29,9 +26,19 @@ pub fn judge_logs(
             });
         }
     }
-    for client in 0..layout.clients {
-        let logged = logs.get(home(client)).and_then(|log| log.captures.get(&client));
-        let (logged, confirmed) = (logged.unwrap_or(&none), &confirmed[&client]);
+    verdicts
+}
+
+/// Checks that the logs lack nothing of one part's clients.
+pub fn judge_clients(
+    layout: &Layout,
+    confirmed: &Confirmed,
+    logs: &BTreeMap<String, Logged>,
+) -> Verdicts {
+    let (mut verdicts, none) = (Verdicts::default(), SeqSet::default());
+    for (&client, confirmed) in confirmed {
+        let log = logs.get(&layout.regions[layout.region_of(client)]);
+        let logged = log.and_then(|log| log.captures.get(&client)).unwrap_or(&none);
         verdicts.expect(
             Promise::DurableWrites,
             logged.intersection(confirmed) == *confirmed,

@@ -28,22 +28,18 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::value_parser;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::flags::count;
-use crate::harness::{Clock, Harness};
+use crate::harness::{Clock, Harness, StandIn};
 use crate::history::Time;
 use crate::link::Quality;
 use crate::shift::{self, Shift};
 use crate::traffic::{arrivals_after, random};
-#[cfg(test)]
-pub use captures::CAPTURE_INTERVAL;
 use captures::PLACE_BITS;
-pub use captures::{Captures, Recipe};
+pub use captures::{CAPTURE_INTERVAL, Captures, Recipe};
 use clients::Clients;
 use feed::FeedCheck;
-use logs::Confirmed;
-pub use logs::judge_logs;
+pub use logs::{judge_clients, judge_logs};
 use parts::{Assignment, Others};
 pub use results::Results;
 use transport::Destinations;
@@ -84,8 +80,11 @@ pub struct Plan {
     /// Stop the clients at this moment, and look only for the captures that were confirmed
     #[arg(long, conflicts_with_all = ["online_s", "limit_s"])]
     stop_at_s: Option<u32>,
-    /// With --bucket every log is checked, so each process with a real tablet reads only this many captures from feeds
-    #[arg(long, value_name = "N", default_value_t = 500_000, requires = "bucket")]
+    /// The running stand-in for S3 whose bucket "fleet" those nodes use, and then its gateways
+    #[arg(long, value_delimiter = ',', value_name = "URL", requires = "cloud")]
+    stand_in: Vec<String>,
+    /// With a stand-in every log is checked, so each process with a real tablet reads only this many captures from feeds
+    #[arg(long, value_name = "N", default_value_t = 500_000)]
     feed_captures: u64,
     /// Seconds after which a client that hasn't caught up and drained fails the test
     #[arg(long, default_value_t = 900)]
@@ -213,20 +212,13 @@ impl Shared {
     }
 }
 
-/// What some parts have found.
-#[derive(Serialize, Deserialize)]
-struct Finished {
-    results: Results,
-    confirmed: Confirmed,
-}
-
 /// Runs the load and checks it.
 pub fn run(plan: &Plan) -> Result<Results> {
     ensure!(plan.shift.captures < 1 << PLACE_BITS, "--captures must be under {}", 1 << PLACE_BITS);
     ensure!(plan.shift.html.is_none(), "a load has no page: use --json instead of --html");
     let has_survivor = plan.lose_node_at_s.is_none() || plan.shift.nodes > plan.lost_nodes;
     ensure!(has_survivor, "--nodes must be more than the {} that it loses", plan.lost_nodes);
-    Ok(run_part(&parts::first_share(plan))?.results)
+    run_part(&parts::first_share(plan))
 }
 
 /// Runs as one of the processes that [`run`] has started.
@@ -234,12 +226,15 @@ pub fn run_assignment(plan: &Plan) -> Result<()> {
     plan.assignment.iter().try_for_each(|assignment| assignment.run(plan, run_part))
 }
 
-fn run_part(plan: &Plan) -> Result<Finished> {
+fn run_part(plan: &Plan) -> Result<Results> {
     Harness::run(&plan.shift.deployment, |harness| drive(plan, harness))
 }
 
-fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
+fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let mut shift = Shift::open(&plan.shift, harness)?;
+    if !plan.stand_in.is_empty() {
+        shift.cloud.stand_in = Some(StandIn::at(&plan.stand_in)?);
+    }
     let others = match shift.cloud.nodes.is_empty() {
         true => Others::default(),
         false => Others::start(harness, &shift.cloud, plan.shift.part.total())?,
@@ -256,7 +251,8 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
         reconnected: OnceLock::new(),
         confirmed: AtomicU64::new(0),
     });
-    cloud.stand_in.iter().try_for_each(|stand_in| stand_in.teach(&shared.captures))?;
+    let is_first = plan.shift.part.number() == 1;
+    cloud.stand_in.iter().filter(|_| is_first).try_for_each(|it| it.teach(&shared.captures))?;
     cloud.barrier("imported", plan.shift.part)?;
     let offline = clients::enroll(plan, &shift, &shared)?;
     cloud.barrier("enrolled", plan.shift.part)?;
@@ -274,7 +270,10 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
                 shift.plug_in();
             }
             // Until then, a lost node must stay silent for the other parts' clients.
-            cloud.meeting().map_or(Ok(()), |it| it.wait_for_all("finished", plan.shift.part))
+            match cloud.can_meet_without_nodes() {
+                true => cloud.barrier("finished", plan.shift.part),
+                false => Ok(()),
+            }
         })?;
         anyhow::Ok(clients)
     })?;
@@ -308,22 +307,26 @@ fn drive(plan: &Plan, harness: &Harness) -> Result<Finished> {
     let mut results = std::mem::take(&mut *shared.results.lock());
     results.verdicts.merge(std::mem::take(&mut tablets.verdicts));
     (results.tablets, results.feeds_read) = (Some(tablets), feeds.len());
-    let mut finished = Finished { results, confirmed };
-    others.join(&mut finished)?;
     if let Some(stand_in) = &cloud.stand_in {
+        // The logs are walked once, so every part must know by then what was confirmed.
+        cloud.barrier("read-back", plan.shift.part)?;
         harness.log("looking for every capture in the logs");
         let logs = stand_in.walk_logs()?;
-        finished.results.verdicts.merge(judge_logs(&shared.layout, &finished.confirmed, &logs));
-        finished.results.are_logs_checked = true;
+        results.verdicts.merge(judge_clients(&shared.layout, &confirmed, &logs));
+        if is_first {
+            results.verdicts.merge(judge_logs(&shared.layout, &logs));
+        }
+        results.are_logs_checked = true;
     }
+    others.join(&mut results)?;
     harness.log("done");
-    Ok(finished)
+    Ok(results)
 }
 
 /// All of this part's regions, unless the logs are checked. Then those that fit its allowance, and
 /// first those with real tablets.
 fn feeds_to_read(plan: &Plan, shift: &Shift, shared: &Shared) -> Vec<String> {
-    let mut left = match (plan.shift.deployment.bucket, plan.shift.tablets) {
+    let mut left = match (shift.cloud.stand_in.is_some(), plan.shift.tablets) {
         (false, _) => u64::MAX,
         (true, 0) => return Vec::new(),
         (true, _) => plan.feed_captures,

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::results::Tally;
 use super::{Plan, Shared};
-use crate::harness::{Metrics, for_each};
+use crate::harness::{Endpoint, Metrics, StandIn, for_each};
 use crate::shift::Shift;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -46,7 +47,7 @@ impl NodeLog {
     }
 }
 
-/// Does `work`, while it samples each node's metrics, times the status, and loses a node if that is planned.
+/// Does `work`, while it samples each node and stand-in, times the status, and loses a node if that is planned.
 pub fn watch_during(
     plan: &Plan,
     shift: &Shift,
@@ -59,7 +60,20 @@ pub fn watch_during(
         !is_over.load(Relaxed)
     };
     // One part's samples are enough.
-    let watched = if plan.shift.part.number() == 1 { &cloud.endpoints[..] } else { &[] };
+    let is_first = plan.shift.part.number() == 1;
+    let watched = if is_first { &cloud.endpoints[..] } else { &[] };
+    let stand_ins = cloud.stand_in.iter().filter(|_| is_first).flat_map(|it| &it.endpoints);
+    let watch_stand_in = &|endpoint: &Endpoint| {
+        let mut last = StandIn::usage_of(endpoint).ok();
+        while goes_on() {
+            // A gateway may be lost with its node.
+            let Ok(now) = StandIn::usage_of(endpoint) else { continue };
+            let stand_in_cpu = now.cpu.saturating_sub(last.replace(now).unwrap_or(now).cpu);
+            let tally =
+                Tally { stand_in_cpu, stand_in_heap_bytes: now.heap_bytes, ..Tally::default() };
+            shared.results.lock().count(shared.elapsed().as_secs(), &tally);
+        }
+    };
     let watch = || {
         for_each(watched, usize::MAX, |_, node| {
             let mut log = NodeLog { url: node.url.clone(), samples: Vec::new(), is_lost: false };
@@ -105,6 +119,7 @@ pub fn watch_during(
     let (worked, logs, lost) = std::thread::scope(|scope| {
         let (watching, losing) = (scope.spawn(watch), scope.spawn(lose_node));
         scope.spawn(time_the_status);
+        stand_ins.for_each(|endpoint| drop(scope.spawn(move || watch_stand_in(endpoint))));
         let worked = work();
         is_over.store(true, Relaxed);
         (

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Signal, getpid, getrlimit, kill_process};
 use serde::{Deserialize, Serialize};
 
-use super::{Finished, Plan};
+use super::{Plan, Results};
 use crate::flags::Part;
 use crate::harness::{Cloud, Harness, Meeting};
 
@@ -25,6 +25,7 @@ pub struct Assignment {
     number: u64,
     total: u64,
     nodes: Vec<String>,
+    stand_in: Vec<String>,
     ca: Option<PathBuf>,
     /// The first part's.
     folder: PathBuf,
@@ -43,7 +44,7 @@ impl Assignment {
     pub(super) fn run(
         &self,
         plan: &Plan,
-        drive: impl FnOnce(&Plan) -> Result<Finished>,
+        drive: impl FnOnce(&Plan) -> Result<Results>,
     ) -> Result<()> {
         // The pipe closes when the first part ends, however it does.
         std::thread::spawn(|| {
@@ -51,6 +52,7 @@ impl Assignment {
             kill_process(getpid(), Signal::TERM)
         });
         let mut plan = share(plan, self.number, self.total);
+        plan.stand_in.clone_from(&self.stand_in);
         let deployment = &mut plan.shift.deployment;
         (deployment.cloud, deployment.ca) = (self.nodes.clone(), self.ca.clone());
         (deployment.dir, deployment.meeting) = (Some(self.file("")), Some(self.folder.clone()));
@@ -80,7 +82,7 @@ fn share(plan: &Plan, number: u64, total: u64) -> Plan {
 
 /// The other parts. They end when this is dropped.
 #[derive(Default)]
-pub struct Others(Vec<(Option<ChildStdin>, JoinHandle<Result<Finished>>)>);
+pub struct Others(Vec<(Option<ChildStdin>, JoinHandle<Result<Results>>)>);
 
 impl Others {
     pub fn start(harness: &Harness, cloud: &Cloud, total: u64) -> Result<Others> {
@@ -89,6 +91,7 @@ impl Others {
                 number,
                 total,
                 nodes: cloud.endpoints.iter().map(|node| node.url.clone()).collect(),
+                stand_in: cloud.stand_in.iter().map(|it| it.keeper().url.clone()).collect(),
                 ca: cloud.ca_file.clone(),
                 folder: harness.folder().into(),
             };
@@ -114,11 +117,9 @@ impl Others {
     }
 
     /// Waits for each, and adds its outcome to `ours`.
-    pub(super) fn join(self, ours: &mut Finished) -> Result<()> {
+    pub(super) fn join(self, ours: &mut Results) -> Result<()> {
         for (_pipe, part) in self.0 {
-            let theirs = part.join().expect("waiting doesn't panic")?;
-            ours.results.merge(theirs.results)?;
-            ours.confirmed.extend(theirs.confirmed);
+            ours.merge(part.join().expect("waiting doesn't panic")?)?;
         }
         Ok(())
     }

@@ -71,6 +71,8 @@ pub struct Results {
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Setting {
     pub regions: usize,
+    #[serde(default)]
+    pub all_clients: u64,
     pub nodes: usize,
     /// Those that the clients were given.
     pub urls: usize,
@@ -162,6 +164,7 @@ impl Results {
     pub(super) fn new(plan: &Plan, layout: &Layout, cloud: &Cloud) -> Results {
         let setting = Setting {
             regions: layout.regions.len(),
+            all_clients: layout.clients as u64,
             nodes: cloud.endpoints.len(),
             urls: cloud.for_tablets.len(),
             tls: cloud.for_tablets.iter().all(Endpoint::has_tls),
@@ -217,6 +220,7 @@ impl Results {
         self.longest_waits.merge(&other.longest_waits);
         self.starved += other.starved;
         self.feeds_read += other.feeds_read;
+        self.are_logs_checked &= other.are_logs_checked;
         self.catch_up_bytes += other.catch_up_bytes;
         self.reordered += other.reordered;
         self.cuts += other.cuts;

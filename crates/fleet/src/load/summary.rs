@@ -18,7 +18,7 @@ const PUT_PRICE: f64 = 5.0;
 
 impl Results {
     fn description(&self) -> String {
-        let Setting { regions, nodes, urls, tls, captures, link } = self.setting;
+        let Setting { regions, nodes, urls, tls, captures, link, .. } = self.setting;
         let mut lines = vec![
             format!(
                 "Clients {}, regions {regions}, nodes {nodes}, URLs {urls}, TLS {tls}",

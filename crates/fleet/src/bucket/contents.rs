@@ -6,14 +6,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cellsync_protocol::v2::{open, seal};
-use cellsync_protocol::{FORMAT, Kind, sealed_len};
+use cellsync_protocol::sealed_len;
+use cellsync_protocol::v2::seal;
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
-use crate::load::{Captures, Recipe};
-
-const FRAME_START: &[u8] = &[b'C', b'S', b'Y', b'N', FORMAT, Kind::FrameV2 as u8];
+use crate::load::{Captures, FRAME_START, Recipe};
 
 pub struct Contents {
     kept: Bytes,
@@ -110,11 +108,7 @@ impl Contents {
 /// How to make the frame that `bytes` start with, and its length.
 fn recognize(bytes: &[u8], captures: &Captures) -> Option<(Recipe, usize)> {
     let sealed = bytes.get(..sealed_len(bytes).ok()?)?;
-    let recipe = Recipe::of(&open(sealed).ok()?)?;
-    let mut frames = captures.remake(&recipe);
-    let (frame, is_only) = (frames.next()?, frames.next().is_none());
-    drop(frames);
-    (seal(&frame) == sealed && is_only).then_some((recipe, sealed.len()))
+    Some((captures.recognize(sealed)?, sealed.len()))
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ use crate::link::Quality;
 use crate::shift::{self, Shift};
 use crate::traffic::{arrivals_after, random};
 use captures::PLACE_BITS;
-pub use captures::{CAPTURE_INTERVAL, Captures, Recipe};
+pub use captures::{CAPTURE_INTERVAL, Captures, FRAME_START, Recipe};
 use clients::Clients;
 use feed::FeedCheck;
 pub use logs::{judge_clients, judge_logs};

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -31,6 +31,8 @@ const TIMER_SLACK: Duration = Duration::from_millis(40);
 const RECEIVE_BUFFER_BYTES: u32 = 32 << 10;
 /// The most that is received at a time. A node can't tell, as the socket's buffer lies between.
 const READ_BYTES: usize = 8400;
+/// Linux allocates for a write of more.
+const MOST_SLICES: usize = 8;
 const NEVER: Duration = Duration::from_hours(24 * 365);
 
 static OPEN_SOCKETS: AtomicU64 = AtomicU64::new(0);
@@ -141,7 +143,7 @@ impl Radio {
             }
             socket.connect(node).await
         };
-        let mut cut = Box::pin(sleep_until(cut));
+        let (cut_at, mut cut) = (cut, Box::pin(sleep_until(cut)));
         let tcp = tokio::select! {
             biased;
             () = &mut cut => return Err(io::ErrorKind::NetworkUnreachable.into()),
@@ -153,10 +155,12 @@ impl Radio {
             tcp,
             radio: self.clone(),
             cut: Some(cut),
+            cut_at,
+            cut_wakes: Waker::noop().clone(),
             cuts_before,
             round_trip,
             sent: Arc::new(Mutex::new(Sent { bytes: 0, last: now })),
-            on_air: [(); 2].map(|()| Box::pin(sleep_until(now))),
+            on_air: [(); 2].map(|()| Air { due: now, timer: None }),
             paid_bytes: 0,
             received: Bytes::new(),
             awaits_reply: false,
@@ -197,11 +201,14 @@ pub struct Socket {
     radio: Arc<Radio>,
     /// Ends when the link's next cut is due.
     cut: Option<Pin<Box<Sleep>>>,
+    /// That timer's moment and its task. Polling it would fetch it from memory at each call.
+    cut_at: Instant,
+    cut_wakes: Waker,
     cuts_before: u64,
     round_trip: Duration,
     pub sent: Arc<Mutex<Sent>>,
-    /// For each [`Direction`], ends when its bytes have crossed.
-    on_air: [Pin<Box<Sleep>>; 2],
+    /// For each [`Direction`].
+    on_air: [Air; 2],
     /// Bytes to send whose air time is reserved.
     paid_bytes: usize,
     /// Bytes that were read and are still crossing.
@@ -209,9 +216,33 @@ pub struct Socket {
     awaits_reply: bool,
 }
 
+/// When some bytes will have crossed.
+struct Air {
+    due: Instant,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Air {
+    /// Most calls come once it is due, and those leave the timer alone.
+    fn poll(&mut self, context: &mut Context) -> Poll<()> {
+        if self.due <= Instant::now() {
+            return Poll::Ready(());
+        }
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep_until(self.due)));
+        if timer.deadline() != self.due {
+            timer.as_mut().reset(self.due);
+        }
+        timer.as_mut().poll(context)
+    }
+}
+
 impl Socket {
     /// Fails once the link has been cut, and has the task woken when it is.
     fn check_link(&mut self, context: &mut Context) -> io::Result<()> {
+        if self.cut_wakes.will_wake(context.waker()) && Instant::now() < self.cut_at {
+            return Ok(());
+        }
+        self.cut_wakes.clone_from(context.waker());
         if self.cut.as_mut().is_none_or(|cut| cut.as_mut().poll(context).is_pending()) {
             return Ok(());
         }
@@ -248,11 +279,15 @@ impl AsyncRead for Socket {
             if read.filled().is_empty() {
                 return Poll::Ready(Ok(()));
             }
-            this.received = Bytes::copy_from_slice(read.filled());
             let delay = this.round_trip * std::mem::take(&mut this.awaits_reply).into();
-            on_air.as_mut().reset(this.radio.reserve(this.received.len(), Direction::Down) + delay);
+            on_air.due = this.radio.reserve(read.filled().len(), Direction::Down) + delay;
+            if read.filled().len() <= buffer.remaining() && on_air.poll(context).is_ready() {
+                buffer.put_slice(read.filled());
+                return Poll::Ready(Ok(()));
+            }
+            this.received = Bytes::copy_from_slice(read.filled());
         }
-        ready!(on_air.as_mut().poll(context));
+        ready!(on_air.poll(context));
         let bytes = buffer.remaining().min(this.received.len());
         buffer.put_slice(&this.received[..bytes]);
         this.received.advance(bytes);
@@ -284,15 +319,15 @@ impl AsyncWrite for Socket {
         if this.paid_bytes == 0 {
             this.paid_bytes =
                 slices.iter().map(|it| it.len()).sum::<usize>().min(this.radio.burst_bytes);
-            on_air.as_mut().reset(this.radio.reserve(this.paid_bytes, Direction::Up));
+            on_air.due = this.radio.reserve(this.paid_bytes, Direction::Up);
         }
-        ready!(on_air.as_mut().poll(context));
-        let (mut paid, mut left) = (Vec::new(), this.paid_bytes);
-        for slice in slices {
-            let len = slice.len().min(left);
-            paid.extend((len > 0).then(|| IoSlice::new(&slice[..len])));
-            left -= len;
-        }
+        ready!(on_air.poll(context));
+        let mut left = this.paid_bytes;
+        let paid: [_; MOST_SLICES] = std::array::from_fn(|place| {
+            let slice = slices.get(place).map_or(&[][..], |it| &it[..it.len().min(left)]);
+            left -= slice.len();
+            IoSlice::new(slice)
+        });
         let written = ready!(Pin::new(&mut this.tcp).poll_write_vectored(context, &paid))?;
         (this.paid_bytes, this.awaits_reply) = (this.paid_bytes - written, true);
         let mut sent = this.sent.lock();

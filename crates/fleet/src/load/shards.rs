@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-/// So many clients keep a thread about a quarter busy, which leaves room for their handshakes when
+/// So many clients keep a thread about a sixth busy, which leaves room for their handshakes when
 /// they all reconnect.
-const CLIENTS_PER_SHARD: usize = 1000;
+const CLIENTS_PER_SHARD: usize = 500;
 /// A thread wakes at most this often, since waking costs more than most steps.
 const TICK: Duration = Duration::from_millis(10);
 

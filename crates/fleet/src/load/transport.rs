@@ -3,6 +3,8 @@
 mod http1;
 mod idle;
 mod streams;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -88,7 +88,7 @@ impl Exchange {
         loop {
             let body = self.take_body()?;
             if !body.is_empty() || self.is_over() {
-                return Poll::Ready(Ok(body.into()));
+                return Poll::Ready(Ok(body.freeze()));
             }
             ready!(self.poll_receive(context))?;
         }
@@ -158,8 +158,8 @@ impl Exchange {
         Ok(Some(reply))
     }
 
-    fn take_body(&mut self) -> io::Result<Vec<u8>> {
-        let mut body = Vec::new();
+    fn take_body(&mut self) -> io::Result<BytesMut> {
+        let mut body = BytesMut::new();
         loop {
             let len = match &mut self.expected {
                 Expected::Chunk(0) if self.unread.len() >= 2 => {
@@ -168,9 +168,12 @@ impl Exchange {
                 }
                 Expected::Rest(left) | Expected::Chunk(left) => {
                     let len = self.unread.len().min(*left);
-                    body.extend_from_slice(&self.unread[..len]);
+                    if len == 0 {
+                        break;
+                    }
+                    body.unsplit(self.unread.split_to(len));
                     *left -= len;
-                    len
+                    continue;
                 }
                 Expected::ChunkSize => match httparse::parse_chunk_size(&self.unread) {
                     Ok(Complete((len, 0))) if self.unread.len() >= len + 2 => {

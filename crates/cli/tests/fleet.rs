@@ -3,12 +3,18 @@
 //! If one of these fails, fix cellsync: don't change the workload or the seed.
 
 use std::fs;
-use std::process::{Command, Output};
+use std::net::TcpStream;
+use std::process::{Child, Command, Output};
+use std::time::Duration;
 
-fn run(arguments: &str, folder: &tempfile::TempDir) -> Output {
+fn command(arguments: &str, folder: &tempfile::TempDir) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_cellsync"));
     command.args(arguments.split_whitespace()).current_dir(folder).env("TMPDIR", folder.path());
-    command.output().unwrap()
+    command
+}
+
+fn run(arguments: &str, folder: &tempfile::TempDir) -> Output {
+    command(arguments, folder).output().unwrap()
 }
 
 /// Gives what it printed.
@@ -82,6 +88,74 @@ fn a_load_in_several_processes_finds_its_captures_in_a_store_that_drops_them() {
         assert_eq!(ending.contains("40 clients took "), is_whole, "{stdout}");
         assert!(ending.len() < 1800, "{stdout}");
     }
+}
+
+/// A server that ends when this is dropped.
+struct Served(Child);
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// Starts a server on loopback, and gives its URL once it listens.
+fn serve(mut command: Command) -> (Served, String) {
+    // Bound but never listening, it keeps the port from other tests.
+    let reservation = tokio::net::TcpSocket::new_v4().unwrap();
+    reservation.set_reuseaddr(true).and(reservation.bind(([127, 0, 0, 1], 0).into())).unwrap();
+    let address = reservation.local_addr().unwrap();
+    let mut served = Served(command.args(["--listen", &address.to_string()]).spawn().unwrap());
+    while TcpStream::connect(address).is_err() {
+        assert!(served.0.try_wait().unwrap().is_none(), "{command:?} has ended");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    (served, format!("http://{address}"))
+}
+
+#[test]
+fn parts_that_share_only_a_cloud_find_their_captures_behind_its_gateways() {
+    let folder = &tempfile::tempdir().unwrap();
+    let command = |arguments: &str| {
+        let mut command = command(arguments, folder);
+        command.env("CELLSYNC_ADMIN_KEY", "a-key-for-this-test-alone-0123456789");
+        command
+    };
+    let stores = [(); 2].map(|()| serve(command("fleet bucket --get-ms 1 --put-ms 1")));
+    let keepers = format!("{},{}", stores[0].1, stores[1].1);
+    let gateways =
+        [(); 2].map(|()| serve(command(&format!("fleet bucket --gateway-to {keepers}"))));
+    let nodes = [0, 1].map(|index| {
+        let mut node = command(&format!("cloud --store s3://fleet --cache cache-{index}"));
+        let settings = std::env::vars_os().map(|(name, _)| name);
+        for name in settings.filter(|name| name.as_encoded_bytes().starts_with(b"AWS_")) {
+            node.env_remove(name);
+        }
+        node.env("AWS_ENDPOINT", &gateways[index].1).env("AWS_ALLOW_HTTP", "true");
+        node.env("AWS_ACCESS_KEY_ID", "any").env("AWS_SECRET_ACCESS_KEY", "any");
+        node.env("NO_PROXY", "127.0.0.1");
+        serve(node)
+    });
+    let flags = format!(
+        "fleet load --cloud {},{} --stand-in {keepers} --gateway {},{} --clients 10 --regions 2 --captures 200 \
+        --dim 128 --kbps 1000 --vectors 1000 --changes 100 --delay-ms 10 --memory-mb 0 --tablets 1",
+        nodes[0].1, nodes[1].1, gateways[0].1, gateways[1].1
+    );
+    let start = |part| command(&format!("{flags} --part {part}/2 --json {part}.json")).spawn();
+    let mut parts = Vec::from([1, 2].map(|part| Served(start(part).unwrap())));
+    while !parts.is_empty() {
+        // One that fails would leave the other waiting for it.
+        parts.retain_mut(|part| {
+            part.0.try_wait().unwrap().inspect(|it| assert!(it.success())).is_none()
+        });
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let joined = succeed("fleet report 1.json 2.json", folder);
+    assert!(joined.ends_with("passed, on every log and 4 of 4 feeds\n"), "{joined}");
+    assert!(succeed("fleet report 2.json", folder).ends_with("but only for 10 of 20 clients\n"));
+
+    let trial = run(&format!("fleet bucket-trial --stand-in {keepers}"), folder);
+    assert!(String::from_utf8_lossy(&trial.stderr).contains("it has served another load"));
 }
 
 #[test]

@@ -46,9 +46,10 @@ pub struct Plan {
     /// What nodes get as AWS_ENDPOINT. Whoever can reach it can read and change every object
     #[arg(long, default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
-    /// Keep nothing, and pass each call on to the stand-in at this URL, less a load's captures
-    #[arg(long, value_name = "URL", value_parser = Endpoint::resolve, conflicts_with_all = ["get_ms", "put_ms"])]
-    gateway_to: Option<Endpoint>,
+    /// Keep nothing, and pass calls on to these stand-ins, less a load's captures. All gateways need the same order
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = Endpoint::resolve)]
+    #[arg(conflicts_with_all = ["get_ms", "put_ms"])]
+    gateway_to: Vec<Endpoint>,
     /// Milliseconds that a read takes
     #[arg(long, default_value_t = 20)]
     get_ms: u16,
@@ -100,9 +101,9 @@ pub fn serve(plan: &Plan) -> Result<()> {
 
 fn router(plan: &Plan) -> Result<Router> {
     let captures = Lesson::default();
-    let calls_of_s3 = match &plan.gateway_to {
-        Some(keeper) => gateway::router(keeper.clone(), captures.clone())?,
-        None => keeper(plan, captures.clone()),
+    let calls_of_s3 = match plan.gateway_to.is_empty() {
+        true => keeper(plan, captures.clone()),
+        false => gateway::router(plan.gateway_to.clone(), captures.clone())?,
     };
     let usage = async || {
         Json(Usage { cpu: own_cpu_time(), heap_bytes: cellsync_host::heap_bytes().unwrap_or(0) })
@@ -274,8 +275,8 @@ struct ListQuery {
     continuation_token: Option<String>,
 }
 
-#[derive(Default, Serialize)]
-#[serde(rename_all = "PascalCase")]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
 struct ListBucketResult {
     contents: Vec<Listed>,
     common_prefixes: Vec<Folder>,
@@ -283,7 +284,7 @@ struct ListBucketResult {
     next_continuation_token: Option<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Listed {
     key: String,
@@ -292,7 +293,7 @@ struct Listed {
     e_tag: String,
 }
 
-#[derive(Serialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Folder {
     prefix: String,
@@ -358,7 +359,7 @@ mod tests {
 
     use super::{Endpoint, Plan, router};
 
-    async fn serve(gateway_to: Option<Endpoint>) -> Endpoint {
+    async fn serve(gateway_to: Vec<Endpoint>) -> Endpoint {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let plan =
             Plan { listen: listener.local_addr().unwrap(), gateway_to, get_ms: 0, put_ms: 0 };
@@ -366,10 +367,14 @@ mod tests {
         Endpoint::new(plan.listen, false)
     }
 
-    /// Each call passes through a gateway.
-    async fn start_stand_in() -> AmazonS3 {
-        let gateway = serve(Some(serve(None).await)).await;
-        let builder = AmazonS3Builder::new().with_endpoint(gateway.url);
+    /// A stand-in alone, and a gateway to three.
+    async fn start_stand_ins() -> [AmazonS3; 2] {
+        let keepers = futures::future::join_all([(); 3].map(|()| serve(Vec::new()))).await;
+        [serve(Vec::new()).await, serve(keepers).await].map(client_of)
+    }
+
+    fn client_of(stand_in: Endpoint) -> AmazonS3 {
+        let builder = AmazonS3Builder::new().with_endpoint(stand_in.url);
         let builder = builder.with_allow_http(true).with_skip_signature(true);
         builder.with_bucket_name("b").build().unwrap()
     }
@@ -377,33 +382,56 @@ mod tests {
     /// Otherwise each node takes all the others for dead, and writes every region itself.
     #[tokio::test]
     async fn a_listing_shows_that_a_heartbeat_was_rewritten() {
-        let (bucket, path) = (start_stand_in().await, Path::from("nodes/a"));
-        let listed_tag = async |heartbeat: &'static str| {
-            let written = bucket.put(&path, heartbeat.into()).await.unwrap().e_tag;
-            let listed = bucket.list(None).next().await.unwrap().unwrap().e_tag;
-            assert_eq!(listed, written);
-            assert_eq!(listed, bucket.head(&path).await.unwrap().e_tag);
-            listed
-        };
-        assert_ne!(listed_tag("one").await, listed_tag("two").await);
+        for bucket in start_stand_ins().await {
+            let path = Path::from("nodes/a");
+            let listed_tag = async |heartbeat: &'static str| {
+                let written = bucket.put(&path, heartbeat.into()).await.unwrap().e_tag;
+                let listed = bucket.list(None).next().await.unwrap().unwrap().e_tag;
+                assert_eq!(listed, written);
+                assert_eq!(listed, bucket.head(&path).await.unwrap().e_tag);
+                listed
+            };
+            assert_ne!(listed_tag("one").await, listed_tag("two").await);
+        }
     }
 
     #[tokio::test]
     async fn the_s3_library_creates_reads_lists_and_deletes_through_the_stand_in() {
-        let bucket = &start_stand_in().await;
-        let paths =
-            Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
+        for bucket in &start_stand_ins().await {
+            let paths =
+                Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
+            let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());
+            stream::iter(&paths).map(create).buffered(32).try_collect::<Vec<_>>().await.unwrap();
+            assert!(matches!(create(&paths[0]).await, Err(Error::AlreadyExists { .. })));
+            assert_eq!(bucket.get_range(&paths[0], 2..100).await.unwrap(), "tes");
+
+            let folder = Path::from("a");
+            let list = || bucket.list(Some(&folder)).map_ok(|object| object.location).boxed();
+            assert_eq!(list().try_collect::<Vec<_>>().await.unwrap(), paths);
+            let folders = bucket.list_with_delimiter(Some(&folder)).await.unwrap().common_prefixes;
+            assert_eq!(folders, ["a/0", "a/1"].map(Path::from));
+            assert_eq!(bucket.delete_stream(list()).try_collect::<Vec<_>>().await.unwrap(), paths);
+            assert!(matches!(bucket.head(&paths[0]).await, Err(Error::NotFound { .. })));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gateway_lists_each_object_of_its_keepers_once_and_in_order() {
+        let [_, bucket] = &start_stand_ins().await;
+        let slots = (0..3500).map(|n| format!("regions/{}/{n:04}", n / 500));
+        let paths = Vec::from_iter(slots.chain(["uploads/1".into()]).map(Path::from));
         let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());
         stream::iter(&paths).map(create).buffered(32).try_collect::<Vec<_>>().await.unwrap();
-        assert!(matches!(create(&paths[0]).await, Err(Error::AlreadyExists { .. })));
-        assert_eq!(bucket.get_range(&paths[0], 2..100).await.unwrap(), "tes");
-
-        let folder = Path::from("a");
-        let list = || bucket.list(Some(&folder)).map_ok(|object| object.location).boxed();
-        assert_eq!(list().try_collect::<Vec<_>>().await.unwrap(), paths);
-        let folders = bucket.list_with_delimiter(Some(&folder)).await.unwrap().common_prefixes;
-        assert_eq!(folders, ["a/0", "a/1"].map(Path::from));
-        assert_eq!(bucket.delete_stream(list()).try_collect::<Vec<_>>().await.unwrap(), paths);
-        assert!(matches!(bucket.head(&paths[0]).await, Err(Error::NotFound { .. })));
+        let list = async |folder: &str| {
+            let objects = bucket.list(Some(&folder.into())).map_ok(|object| object.location);
+            objects.try_collect::<Vec<_>>().await.unwrap()
+        };
+        assert_eq!(list("").await, paths);
+        assert_eq!(list("regions/6").await, paths[3000..3500]);
+        let folders = bucket.list_with_delimiter(None).await.unwrap().common_prefixes;
+        assert_eq!(folders, ["regions", "uploads"].map(Path::from));
+        let all = stream::iter(paths.clone()).map(Ok).boxed();
+        bucket.delete_stream(all).try_collect::<Vec<_>>().await.unwrap();
+        assert_eq!(list("").await, []);
     }
 }

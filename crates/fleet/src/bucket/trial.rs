@@ -29,24 +29,27 @@ const SLOT: &[u8] = &[0; 4096];
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Plan {
-    /// The stand-in that keeps the objects, and then any gateway to write through. Restart them before a load
+    /// The stand-ins that keep the objects. Restart them before a load
     #[arg(long, value_delimiter = ',', value_name = "URL", required = true)]
     stand_in: Vec<String>,
+    /// The gateway to write through [default: none, and the first stand-in takes all]
+    #[arg(long, value_name = "URL")]
+    gateway: Option<String>,
     /// How long it writes
     #[arg(long, default_value_t = 20, value_parser = count())]
     seconds: usize,
     /// Objects that are under way at once. Each allows 25 MB a second at a bucket's delays
-    #[arg(long, default_value_t = 12, value_parser = count())]
+    #[arg(long, default_value_t = 16, value_parser = count())]
     writers: usize,
 }
 
 /// Writes as quickly as the stand-in allows, and prints how quickly that was.
 pub fn run(plan: &Plan) -> Result<()> {
-    let stand_in = StandIn::at(&plan.stand_in)?;
+    let stand_in = StandIn::at(&plan.stand_in, plan.gateway.as_slice())?;
     let captures = Captures::new(&Clusters::new(Shape::embeddings(384), 1));
     stand_in.teach(&captures)?;
     let (object, client) = (object_of_frames(&captures), super::gateway::client()?);
-    let url = &stand_in.endpoints.last().expect("one is required").url;
+    let url = &stand_in.gateways.first().unwrap_or(stand_in.first()).url;
     let (times, began) = (Mutex::new(Latencies::default()), Instant::now());
     let call = async |request: reqwest::RequestBuilder| {
         let sent = Instant::now();
@@ -55,11 +58,12 @@ pub fn run(plan: &Plan) -> Result<()> {
         reqwest::Result::Ok(())
     };
     let write = async |_| {
-        let folder = format!("{url}/trial/{:016x}", u64::from_le_bytes(Host::real().random()));
-        let (slot, mut objects) = (|number| format!("{folder}/{}", number % SLOT_WRITES), 0);
+        let (name, mut objects) = (u64::from_le_bytes(Host::real().random()), 0);
+        let slot = |number| format!("{url}/trial/regions/{name}/{}", number % SLOT_WRITES);
         try_join_all((0..SLOT_WRITES).map(|n| call(client.put(slot(n)).body(SLOT)))).await?;
         while began.elapsed() < Duration::from_secs(plan.seconds as u64) {
-            call(client.put(format!("{folder}/upload-{objects}")).body(object.clone())).await?;
+            call(client.put(format!("{url}/trial/uploads/{name}/{objects}")).body(object.clone()))
+                .await?;
             let writes = (0..SLOT_WRITES).map(|number| client.put(slot(number)).body(SLOT));
             let reads = (0..SLOT_READS).map(|number| client.get(slot(number)));
             try_join_all(writes.chain(reads).map(&call)).await?;

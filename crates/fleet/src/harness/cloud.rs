@@ -67,7 +67,7 @@ impl<'a> Cloud<'a> {
             let cores = deployment.node_cores.map(|count| set_cores_aside(count, nodes));
             let cores = cores.transpose()?.unwrap_or(vec![Vec::new(); nodes]);
             stand_in = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
-            let bucket = stand_in.as_ref().map(StandIn::keeper);
+            let bucket = stand_in.as_ref().map(StandIn::first);
             let start = |index, cores: &Vec<_>| Node::start(harness, index, &key, bucket, cores);
             let nodes = for_each(&cores, nodes, start)?;
             let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();

@@ -157,7 +157,9 @@ impl Harness {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["fleet", "bucket"]);
         let server = self.adopt("bucket", command, Confinement::default(), false)?;
-        server.start().map(|()| StandIn { endpoints: vec![server.endpoint.clone()] })
+        server
+            .start()
+            .map(|()| StandIn { keepers: vec![server.endpoint.clone()], gateways: Vec::new() })
     }
 
     /// Makes `command` one of the run's servers.

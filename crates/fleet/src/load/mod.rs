@@ -80,9 +80,12 @@ pub struct Plan {
     /// Stop the clients at this moment, and look only for the captures that were confirmed
     #[arg(long, conflicts_with_all = ["online_s", "limit_s"])]
     stop_at_s: Option<u32>,
-    /// The running stand-in for S3 whose bucket "fleet" those nodes use, and then its gateways
+    /// The running stand-ins for S3 that keep the bucket "fleet" of those nodes
     #[arg(long, value_delimiter = ',', value_name = "URL", requires = "cloud")]
     stand_in: Vec<String>,
+    /// The gateways through which the nodes reach them
+    #[arg(long, value_delimiter = ',', value_name = "URL", requires = "stand_in")]
+    gateway: Vec<String>,
     /// With a stand-in every log is checked, so each process with a real tablet reads only this many captures from feeds
     #[arg(long, value_name = "N", default_value_t = 500_000)]
     feed_captures: u64,
@@ -233,7 +236,7 @@ fn run_part(plan: &Plan) -> Result<Results> {
 fn drive(plan: &Plan, harness: &Harness) -> Result<Results> {
     let mut shift = Shift::open(&plan.shift, harness)?;
     if !plan.stand_in.is_empty() {
-        shift.cloud.stand_in = Some(StandIn::at(&plan.stand_in)?);
+        shift.cloud.stand_in = Some(StandIn::at(&plan.stand_in, &plan.gateway)?);
     }
     let others = match shift.cloud.nodes.is_empty() {
         true => Others::default(),

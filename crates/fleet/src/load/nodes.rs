@@ -62,7 +62,7 @@ pub fn watch_during(
     // One part's samples are enough.
     let is_first = plan.shift.part.number() == 1;
     let watched = if is_first { &cloud.endpoints[..] } else { &[] };
-    let stand_ins = cloud.stand_in.iter().filter(|_| is_first).flat_map(|it| &it.endpoints);
+    let stand_ins = cloud.stand_in.iter().filter(|_| is_first).flat_map(StandIn::all);
     let watch_stand_in = &|endpoint: &Endpoint| {
         let mut last = StandIn::usage_of(endpoint).ok();
         while goes_on() {

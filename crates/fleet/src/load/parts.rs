@@ -91,7 +91,7 @@ impl Others {
                 number,
                 total,
                 nodes: cloud.endpoints.iter().map(|node| node.url.clone()).collect(),
-                stand_in: cloud.stand_in.iter().map(|it| it.keeper().url.clone()).collect(),
+                stand_in: cloud.stand_in.iter().map(|it| it.first().url.clone()).collect(),
                 ca: cloud.ca_file.clone(),
                 folder: harness.folder().into(),
             };

@@ -2,6 +2,8 @@
 //!
 //! If one of these fails, fix cellsync: don't change the workload or the seed.
 
+#![allow(clippy::disallowed_methods, reason = "these wait for real processes")]
+
 use std::fs;
 use std::net::TcpStream;
 use std::process::{Child, Command, Output};

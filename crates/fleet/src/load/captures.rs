@@ -27,8 +27,9 @@ const POOL_BLOCKS: u64 = 1024;
 /// With this, a capture's id and payload have about 100 bytes.
 const NOTE_BYTES: usize = 50;
 const NOTES: usize = 1 << 12;
-/// So many of its last bytes tell one packed block from the others.
-const ENDING_BYTES: usize = 16;
+
+/// These tell one packed block from the others.
+type LastBytes = [u8; 16];
 
 /// Each block takes its vectors from a pool that is already packed, since making and packing them
 /// would cost a client as much as sending them.
@@ -37,7 +38,7 @@ pub struct Captures {
     pool: Vec<f32>,
     packed: Vec<PackedVectors>,
     /// Each of those as a frame's body ends with it, and its place, by its last bytes.
-    endings: OnceLock<HashMap<[u8; ENDING_BYTES], (usize, Vec<u8>)>>,
+    endings: OnceLock<HashMap<LastBytes, (usize, Vec<u8>)>>,
     /// Random text, of which each payload has a stretch.
     notes: String,
 }

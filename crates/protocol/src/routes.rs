@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
 use crate::Digest;
 
 /// The type of every successful reply. A device keeps no byte of any other: the middle of a
@@ -28,6 +30,12 @@ pub const NONCE_HEADER: &str = "cellsync-nonce";
 /// the region. A device that was given that URL saves the cloud a hop by going there next.
 pub const WRITER_HEADER: &str = "cellsync-writer";
 
+/// Of the nodes that work, the one whose URL ranks highest for a region's `name` writes that region.
+/// A device that ranks its URLs alike needs no [`WRITER_HEADER`] to find it.
+pub fn rank(url: &str, name: &str) -> u64 {
+    xxh3_64_with_seed(name.as_bytes(), xxh3_64(url.as_bytes()))
+}
+
 /// A header of a [`poll`]: for how many seconds the cloud may wait for a change, instead of answering
 /// [`crate::Next::InStep`] at once. It waits for [`MAX_HOLD_SECONDS`] at most, and may answer sooner.
 /// The reply is as fresh as any poll's at the moment when it is sent.
@@ -40,6 +48,13 @@ pub const MAX_HOLD_SECONDS: u64 = 900;
 /// longer than this begins with a zero byte at each such interval. If the poll then fails, the body
 /// ends with no message.
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(50);
+
+/// A header of a held [`poll`]: a shorter [`KEEP_ALIVE_INTERVAL`] in seconds, so that the device soon
+/// notices a lost node. A reply that begins with a zero repeats it. Nodes of 0.4.0 ignore it.
+pub const KEEP_ALIVE_HEADER: &str = "cellsync-keep-alive";
+
+/// The shortest that it may be. With its packet and the acknowledgement, that zero takes 1.4 MB a day.
+pub const SHORTEST_KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 /// The longest TLS record that a device or a node sends. A record that is cut is worth nothing, and
 /// the usual 16 KB take 2 s at 64 kbps. Each costs 22 bytes.

@@ -106,6 +106,7 @@ impl<T: Tablet> Syncer<T> {
         if backlog.answered > 1 {
             uploads.pace.stream_worked();
         }
+        uploads.pace.has_idled |= backlog.unanswered.is_empty();
         uploads.unanswered = backlog.in_doubt();
         let is_whole =
             self.take_upload_answer(uploads, &backlog.destination, &oldest.carried, answer).await?;

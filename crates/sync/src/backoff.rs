@@ -38,6 +38,8 @@ pub fn jitter(host: &Host, mean: Duration) -> Duration {
 pub struct Backoff {
     /// Since the link last carried a reply.
     cuts: u32,
+    /// The sum of the pauses after those of them that dropped a handshake, which costs bytes.
+    dropped: Duration,
     /// The other failures, and the sum of their pauses.
     failures: u32,
     paused: Duration,
@@ -62,12 +64,12 @@ impl Backoff {
 
     /// Notes that the link works, though whatever else has failed may fail again.
     pub fn note_answer(&mut self) {
-        self.cuts = 0;
+        (self.cuts, self.dropped) = (0, Duration::ZERO);
     }
 
     /// Whether attempts that cost bytes have failed several times in a row.
     pub fn keeps_failing(&self) -> bool {
-        self.failures >= OWN_FAILURES
+        self.failures >= OWN_FAILURES || self.dropped > OUTAGE_DIVISOR * LONGEST_LINK_PAUSE
     }
 
     /// The pause to make after `failure`.
@@ -80,7 +82,12 @@ impl Backoff {
                 let is_brief = matches!(failure, Failure::Cut(_)) && self.cuts < BRIEF_PAUSES;
                 self.cuts = self.cuts.saturating_add(1);
                 let longest = if is_brief { BRIEF_PAUSE } else { LONGEST_LINK_PAUSE };
-                return jitter(host, doubled.min(longest));
+                let mut pause = doubled.min(longest);
+                if failure.is_dropped_handshake() {
+                    pause = pause.max(self.dropped / OUTAGE_DIVISOR).min(LONGEST_PAUSE);
+                    self.dropped += pause;
+                }
+                return jitter(host, pause);
             }
             Failure::Local(_) => (OUTAGE_DIVISOR, LONGEST_LOCAL_PAUSE),
             _ => (OUTAGE_DIVISOR, LONGEST_PAUSE),

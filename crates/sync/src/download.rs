@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 use crate::budget::Budget;
 use crate::decide::{Answer, Decision};
 use crate::failure::{Attempt, Failure};
-use crate::link::{Purpose, Request};
+use crate::hold::keep_alive;
+use crate::link::{Hold, Purpose, Request};
 use crate::orders::Order;
 use crate::queue::Goal;
 use crate::remote::Remote;
@@ -78,7 +79,7 @@ pub enum PollKind {
     Plain,
     /// The cloud may wait for a change to the region, or to the settings with this tag.
     Held {
-        hold: Duration,
+        hold: Hold,
         settings: String,
     },
     /// Whether the step under way, to this version, is still worth finishing.
@@ -107,7 +108,8 @@ impl<T: Tablet> Syncer<T> {
         let regions = self.tablet.regions();
         let budget = Budget::default();
         let (cursor, poll) = self.next_poll(region, &budget).await.ok()?;
-        let (hold, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
+        let (length, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
+        let hold = Hold { length, keep_alive: keep_alive(self.followed().len()) };
         let sent_ms = self.host.clock.unix_ms();
         let reply = tokio::select! {
             biased;
@@ -115,9 +117,13 @@ impl<T: Tablet> Syncer<T> {
             () = self.until_outdated(region, &poll) => return None,
             reply = self.poll(region, &poll, PollKind::Held { hold, settings }, &budget) => reply,
         };
-        let failed = |_: &_| self.hold_length.lock().failed(hold, sent.elapsed(), Instant::now());
+        let failed = |failure: &Failure| match failure {
+            // The device's own wait for a zero is no proxy's limit.
+            Failure::Stalled if sent.elapsed() < length.min(routes::KEEP_ALIVE_INTERVAL) => {}
+            _ => self.hold_length.lock().failed(length, sent.elapsed(), Instant::now()),
+        };
         // The reply may have waited while the tablet slept.
-        let named_ms = sent_ms + sent.elapsed().min(hold).as_millis() as u64;
+        let named_ms = sent_ms + sent.elapsed().min(length).as_millis() as u64;
         Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()?, named_ms })
     }
 
@@ -540,6 +546,7 @@ impl<T: Tablet> Syncer<T> {
         let budget = &turn.budget.clone();
         let source = Remote { link: &self.link, region: &**region, host: &self.host, budget };
         let first = T::Region::first_records(&download);
+        let is_pack = matches!(step.route, Route::Pack { .. });
         // It stays among the steps between turns, so that a sync's timeout loses none of it.
         let (is_awaited, entry) = (turn.is_awaited, turn.lane().work.entry(region.name().clone()));
         let mut kept = entry.insert_entry((step, download));
@@ -547,7 +554,7 @@ impl<T: Tablet> Syncer<T> {
             biased;
             part = region.download(&mut kept.get_mut().1, &source) => part,
             never = self.clear_errors_as_bytes_come(region) => match never {},
-            order = Box::pin(self.until_order(region, first, budget)) => {
+            order = Box::pin(self.until_order(region, first, is_pack, budget)) => {
                 return self.obey(turn, region, order).await.map(|()| false);
             }
             () = self.until_turn_is_over(is_awaited) => return Ok(false),
@@ -565,7 +572,7 @@ impl<T: Tablet> Syncer<T> {
             }
             Err(error @ cellsync_replica::Error::Index(_)) => return Err(error.into()),
             Err(error) => {
-                if matches!(step.route, Route::Pack { .. }) {
+                if is_pack {
                     // The cloud then makes the same pack again, and what has arrived of it counts.
                     self.goals.lock().insert(region.name().clone(), step.target.version);
                 }

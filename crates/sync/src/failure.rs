@@ -8,11 +8,15 @@ use cellsync_protocol::WireError;
 use cellsync_protocol::v2::codes;
 use http::StatusCode;
 
+use crate::urls::Fault;
 use crate::{Error, LocalError};
 
 /// The kind of a transport's error if the other side has answered, but TLS could not begin: its
 /// certificate is wrong, or it speaks something else, as a login page does.
 pub const REFUSED_HANDSHAKE: io::ErrorKind = io::ErrorKind::InvalidData;
+/// The kind of a transport's error if the other side has taken the connection and closed it before TLS
+/// began, as a balancer with no nodes does.
+pub const DROPPED_HANDSHAKE: io::ErrorKind = io::ErrorKind::ConnectionAborted;
 
 /// The outcome of one attempt.
 pub type Attempt<T> = Result<T, Failure>;
@@ -58,6 +62,7 @@ impl Failure {
             // A gateway may name each request in its refusal.
             Failure::Status { status, .. } if self.is_refusal() => Some((*status, None)),
             Failure::Status { status, message, .. } => Some((*status, message.clone())),
+            _ if self.is_dropped_handshake() => None,
             Failure::Cut(_) | Failure::Stalled | Failure::Local(_) if !self.is_refusal() => {
                 return None;
             }
@@ -102,6 +107,21 @@ impl Failure {
             }
             Failure::Lasting(_) | Failure::Forbidden(_) | Failure::RestoreNeeded(_) => true,
             _ => false,
+        }
+    }
+
+    pub fn is_dropped_handshake(&self) -> bool {
+        matches!(self, Failure::Cut(error) if error.kind() == DROPPED_HANDSHAKE)
+    }
+
+    pub fn fault(&self) -> Fault {
+        use io::ErrorKind::{NetworkDown, NetworkUnreachable};
+        match self {
+            Failure::Cut(it) if matches!(it.kind(), NetworkDown | NetworkUnreachable) => {
+                Fault::NoNetwork
+            }
+            Failure::Cut(_) => Fault::Cut,
+            _ => Fault::Node,
         }
     }
 

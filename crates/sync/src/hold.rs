@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellsync_protocol::routes::{KEEP_ALIVE_INTERVAL, SHORTEST_KEEP_ALIVE};
 use tokio::time::Instant;
 
 /// The holds to try, in turn. The first needs a path that passes the cloud's keep-alive bytes on.
@@ -20,6 +21,13 @@ const SAME_LIMIT: Duration = Duration::from_millis(1500);
 const RETRY_LONGEST: Duration = Duration::from_secs(3600);
 /// How many changes in a row are followed with no pause.
 const BURST: u32 = 30;
+
+/// The time between a held poll's zeros. Each of the device's `regions` has a poll of its own, and up
+/// to four of those together stay within 2 MB a day.
+pub fn keep_alive(regions: usize) -> Duration {
+    let others = regions.saturating_sub(1) as u32;
+    KEEP_ALIVE_INTERVAL.min(SHORTEST_KEEP_ALIVE + others * SHORTEST_KEEP_ALIVE * 3 / 2)
+}
 
 /// Finds the longest hold that the path to the cloud allows.
 #[derive(Debug, Default)]

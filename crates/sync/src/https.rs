@@ -21,7 +21,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::time_provider::{DefaultTimeProvider, TimeProvider};
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
-use crate::failure::REFUSED_HANDSHAKE;
+use crate::failure::{DROPPED_HANDSHAKE, REFUSED_HANDSHAKE};
 use crate::{Body, Error, Transport, UploadPieces};
 use sessions::{Chains, Sessions};
 
@@ -118,19 +118,20 @@ fn cut(error: reqwest::Error) -> io::Error {
     let error: &(dyn std::error::Error + 'static) = &error.without_url();
     let chain = std::iter::successors(Some(error), |error| error.source());
     let message = chain.clone().map(ToString::to_string).collect::<Vec<_>>().join(": ");
-    let kind = if is_connecting && chain.clone().any(is_from_tls) {
-        REFUSED_HANDSHAKE
-    } else {
-        io::ErrorKind::Other
-    };
-    io::Error::new(kind, message)
+    let kind = chain.filter(|_| is_connecting).find_map(kind_of_failed_connection);
+    io::Error::new(kind.unwrap_or(io::ErrorKind::Other), message)
 }
 
-fn is_from_tls(error: &(dyn std::error::Error + 'static)) -> bool {
-    // The source of an `io::Error` skips the error that it wraps.
-    match error.downcast_ref::<io::Error>().and_then(io::Error::get_ref) {
-        Some(wrapped) => is_from_tls(wrapped),
-        None => error.is::<rustls::Error>(),
+fn kind_of_failed_connection(error: &(dyn std::error::Error + 'static)) -> Option<io::ErrorKind> {
+    use io::ErrorKind::*;
+    let Some(error) = error.downcast_ref::<io::Error>() else {
+        return error.is::<rustls::Error>().then_some(REFUSED_HANDSHAKE);
+    };
+    match error.kind() {
+        UnexpectedEof | ConnectionReset | BrokenPipe => Some(DROPPED_HANDSHAKE),
+        kind @ (NetworkDown | NetworkUnreachable) => Some(kind),
+        // The source of an `io::Error` skips the error that it wraps.
+        _ => kind_of_failed_connection(error.get_ref()?),
     }
 }
 

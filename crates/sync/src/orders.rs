@@ -20,6 +20,9 @@ use crate::{Region, Syncer, Tablet};
 
 /// The longest that a region which is being downloaded goes without a poll.
 const ORDER_INTERVAL: Duration = Duration::from_secs(30);
+/// The same for a pack, while the answers to uploads show that there is no order. Each such poll needs
+/// a third connection, and would only tell the cloud how the device is.
+const REPORT_INTERVAL: Duration = Duration::from_secs(120);
 
 /// What can't wait for the end of a step.
 #[derive(Debug)]
@@ -39,11 +42,16 @@ impl<T: Tablet> Syncer<T> {
         &self,
         region: &Arc<T::Region>,
         first: FirstRecords,
+        is_pack: bool,
         budget: &Budget,
     ) -> Order {
         let mut due = self.orders_due(region);
         loop {
             sleep_until(due).await;
+            if let Some(later) = self.postponed_poll(region).filter(|_| is_pack) {
+                due = later;
+                continue;
+            }
             if let Some(order) = self.ask_for_order(region, false, first, budget).await {
                 return order;
             }
@@ -64,6 +72,7 @@ impl<T: Tablet> Syncer<T> {
             Failure::Local(_) => self.last_poll(region) <= Some(began),
             // The next turn polls anyway, unless a survey has to come first.
             Failure::Gone if !self.surveyed.lock().is_void() => false,
+            Failure::Cut(_) if self.postponed_poll(region).is_some() => false,
             _ => self.orders_due(region) <= Instant::now(),
         };
         let is_stuck = matches!(
@@ -71,6 +80,13 @@ impl<T: Tablet> Syncer<T> {
             Failure::Local(_) | Failure::Status { status: StatusCode::INTERNAL_SERVER_ERROR, .. }
         );
         if is_due { self.ask_for_order(region, is_stuck, first, budget).await } else { None }
+    }
+
+    /// When a poll that is due now is due instead, if an upload's answer has stood in for it.
+    fn postponed_poll(&self, region: &T::Region) -> Option<Instant> {
+        let (polled, answered) = (self.last_poll(region)?, (*self.had_no_order_at.lock())?);
+        let due = (answered + ORDER_INTERVAL).min(polled + REPORT_INTERVAL);
+        (due > Instant::now()).then_some(due)
     }
 
     fn last_poll(&self, region: &T::Region) -> Option<Instant> {

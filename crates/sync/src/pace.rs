@@ -94,8 +94,8 @@ pub struct Pace {
     logging_time: Option<Duration>,
     /// Whether the cloud is short of processor time, of which longer uploads cost it less.
     pub is_cloud_busy: bool,
-    /// Whether the last request had no frames, so that the link has been idle since its answer.
-    has_idled: bool,
+    /// Whether the link has been idle since the last answer, as after a question or the end of a stream.
+    pub has_idled: bool,
     /// The sum of the doubts since a stream last worked.
     doubts: u32,
     /// Until when backlogs go without a stream.

@@ -76,12 +76,17 @@ pub struct Queue(pub Vec<Stream>);
 impl Queue {
     /// Deletes go first if `all_are_announced`. Otherwise a delete might be logged before the cloud
     /// has heard of an add that it follows, so the oldest streams go first.
+    /// While the device `lacks_seat`, no setback puts them behind adds that can't be sent.
     pub fn next(
         mut unsent: Vec<Stream>,
         setbacks: &Setbacks,
         all_are_announced: bool,
+        lacks_seat: bool,
     ) -> Option<Queue> {
-        let rank = |it: &&Stream| (setbacks.of(&it.home), all_are_announced && it.home.is_some());
+        let rank = |it: &&Stream| {
+            let gives_way = all_are_announced && it.home.is_some();
+            (gives_way && lacks_seat, setbacks.of(&it.home), gives_way)
+        };
         let destination = unsent.iter().min_by_key(rank)?.home.clone();
         unsent.retain(|stream| stream.home == destination);
         Some(Queue(unsent))
@@ -127,7 +132,7 @@ mod tests {
     fn next(setbacks: &Setbacks, all_are_announced: bool) -> Vec<u8> {
         let streams = [(1, Some("r")), (2, None), (3, Some("s")), (4, Some("r")), (5, None)];
         let streams = streams.map(|(id, home)| stream(id, home, 9, 9)).into();
-        let queue = Queue::next(streams, setbacks, all_are_announced).unwrap();
+        let queue = Queue::next(streams, setbacks, all_are_announced, false).unwrap();
         queue.0.iter().map(|stream| stream.id.0[0]).collect()
     }
 

@@ -43,22 +43,29 @@ impl MessageBytes {
     }
 }
 
+/// Until a held poll's end, each keep-alive byte counts as progress.
+#[derive(Clone, Copy)]
+pub struct Held {
+    pub until: Instant,
+    /// The longest that the next may take.
+    pub silence: Duration,
+}
+
 /// A reply whose body fails if it stops or only trickles.
 pub struct Reply {
     head: Parts,
     body: Body,
     patience: Duration,
-    /// Until a held poll's end. Before then, each keep-alive byte counts as progress.
-    held_until: Option<Instant>,
+    held: Option<Held>,
     deadline: Instant,
     /// Bytes since the deadline was set.
     progress: usize,
 }
 
 impl Reply {
-    pub fn new(reply: Response<Body>, patience: Duration, held_until: Option<Instant>) -> Reply {
+    pub fn new(reply: Response<Body>, patience: Duration, held: Option<Held>) -> Reply {
         let (head, body) = reply.into_parts();
-        Reply { head, body, patience, held_until, deadline: Instant::now() + patience, progress: 0 }
+        Reply { head, body, patience, held, deadline: Instant::now() + patience, progress: 0 }
     }
 
     /// The reply that a [`Deferred`] one stands for.
@@ -119,8 +126,8 @@ impl Reply {
     /// The next bytes of the body.
     pub async fn next(&mut self) -> Attempt<Option<Bytes>> {
         let now = Instant::now();
-        if let Some(end) = self.held_until.filter(|&end| end > now) {
-            self.deadline = end.min(now + routes::KEEP_ALIVE_INTERVAL) + self.patience;
+        if let Some(Held { until, silence }) = self.held.filter(|held| held.until > now) {
+            self.deadline = (until + self.patience).min(now + silence);
         } else if self.progress >= LEAST_PROGRESS_BYTES {
             (self.deadline, self.progress) = (now + self.patience, 0);
         }

@@ -35,6 +35,9 @@ use crate::{Error, LocalError, Region, Tablet, Transport};
 pub(crate) const WAIT_PAUSE: Duration = Duration::from_millis(200);
 /// A node that is too busy relays for others, so this much of its `Retry-After` holds for every URL.
 const SHARED_REST: Duration = Duration::from_secs(4);
+/// One open in so many starts at a random URL. An app whose every life is too short to leave a lost
+/// node would otherwise never reach another.
+const BLIND_ONE_IN: u8 = 16;
 /// A longer setting is as good as endless, and sums with it would overflow.
 const LONGEST_WAIT: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -122,6 +125,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
     /// By region, when a poll was last answered, or one that wasn't held last failed.
     pub(crate) polled_at: Mutex<BTreeMap<Arc<str>, Instant>>,
+    /// When the answer to an upload last showed that the device's token and regions stand.
+    pub(crate) had_no_order_at: Mutex<Option<Instant>>,
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
@@ -169,7 +174,11 @@ impl<T: Tablet> Syncer<T> {
         }
         // Each device has an order of its own, so that a lost node's devices spread over all the rest.
         urls.sort_by_cached_key(|_| host.random::<4>());
-        let urls = Urls::new(urls);
+        let mut urls = Urls::new(urls);
+        let is_blind = host.random::<1>()[0].is_multiple_of(BLIND_ONE_IN);
+        if let Some(region) = token.regions.first().filter(|_| !is_blind) {
+            urls = urls.starting_at_writer_of(region);
+        }
         let session = [settings.folder_id, host.random()].map(hex::encode).join(".");
         let stall_timeout = settings.stall_timeout.min(LONGEST_WAIT);
         let link = Link::new(transport, urls, token, session, stall_timeout);
@@ -188,6 +197,7 @@ impl<T: Tablet> Syncer<T> {
             unserved: Mutex::default(),
             goals: Mutex::default(),
             polled_at: Mutex::default(),
+            had_no_order_at: Mutex::default(),
             hold_length: Mutex::default(),
             mended: Notify::new(),
             changed: Notify::new(),

@@ -53,8 +53,10 @@ pub struct Uploads {
     detours: usize,
     /// The survey that is under way.
     pub survey: Option<Survey>,
-    /// When adds may next be sent, if the last rest that the cloud has asked for was for a seat.
+    /// When adds may next be sent, if the last were refused a seat.
     appointment: Option<Instant>,
+    /// When other requests may next be sent meanwhile, if one of those has been told to wait too.
+    seatless_rest: Option<Instant>,
     /// Whether the last adds were refused a seat. The next then ask with one write, which wastes little.
     lacks_seat: bool,
 }
@@ -80,7 +82,9 @@ impl Uploads {
 
     /// The streams that the next upload announces, and whether those are all that need it.
     fn to_announce<'a>(&self, streams: &'a [Stream], budget: &Budget) -> (Vec<&'a Stream>, bool) {
-        to_announce(streams, &self.announced, budget.third_up_to(self.pace.upload_bytes()))
+        // No add goes before its appointment, so a delete can't leave its announcements to those.
+        let bytes = if self.appointment.is_some() { usize::MAX } else { self.pace.upload_bytes() };
+        to_announce(streams, &self.announced, budget.third_up_to(bytes))
     }
 
     fn asks_for_seat(&self, destination: &Destination) -> bool {
@@ -203,8 +207,11 @@ impl<T: Tablet> Syncer<T> {
     }
 
     pub(crate) async fn rest_unless_for_a_seat(&self, lane: &mut Lane<Uploads>) {
-        if lane.work.appointment.is_none() {
-            lane.wait(self.link.ready_for_uploads()).await;
+        match (lane.work.appointment, lane.work.seatless_rest) {
+            (None, _) => lane.wait(self.link.ready_for_uploads()).await,
+            (Some(appointment), Some(end)) if end < appointment => sleep_until(end).await,
+            (Some(_), Some(_)) => lane.wait(self.link.ready_for_uploads()).await,
+            (Some(_), None) => {}
         }
     }
 
@@ -217,9 +224,11 @@ impl<T: Tablet> Syncer<T> {
     ) {
         let had_adds = matches!(activity, Activity::Upload(Some(_)));
         self.conclude(lane, activity, outcome);
-        let rest = outcome.as_ref().err().filter(|failure| failure.retry_after().is_some());
-        if had_adds || rest.is_some() {
-            let is_for_seat = had_adds && rest.is_some_and(Failure::is_appointment);
+        let failure = outcome.as_ref().err();
+        let rest = failure.and_then(Failure::retry_after).filter(|_| !had_adds);
+        lane.work.seatless_rest = rest.map(|rest| lane.end_of_rest(rest));
+        if had_adds {
+            let is_for_seat = failure.is_some_and(Failure::is_appointment);
             lane.work.appointment =
                 is_for_seat.then(|| lane.end_of_rest(self.link.ready_for_uploads()));
         }
@@ -273,7 +282,12 @@ impl<T: Tablet> Syncer<T> {
         let mut streams = self.tablet.streams();
         let (_, all) = uploads.to_announce(&streams, budget);
         streams.iter_mut().for_each(|stream| in_flight.remove_from(stream));
-        Queue::next(self.sendable(streams, goal), &uploads.setbacks, all)
+        Queue::next(
+            self.sendable(streams, goal),
+            &uploads.setbacks,
+            all,
+            uploads.appointment.is_some(),
+        )
     }
 
     async fn ask_what_arrived(&self, uploads: &mut Uploads, budget: &Budget) -> Attempt<()> {
@@ -457,6 +471,9 @@ impl<T: Tablet> Syncer<T> {
     async fn take_answer(&self, uploads: &mut Uploads, (reply, statuses): Answer) -> Attempt<bool> {
         if !self.hear(&reply.standing) {
             return Ok(false);
+        }
+        if !self.calls_for_assigning(&reply.standing) {
+            *self.had_no_order_at.lock() = Some(Instant::now());
         }
         for (id, status) in &statuses {
             let announced = uploads.announced.entry(*id).or_default();

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cellsync_protocol::routes::rank;
 use tokio::time::Instant;
 use url::{Host, ParseError, Url};
 
@@ -12,6 +13,9 @@ use crate::Error;
 const DISTRUST: Duration = Duration::from_secs(60);
 /// A cut is more often the radio's doing than the node's, so only one retry in this many goes elsewhere.
 const CUTS_PER_DETOUR: usize = 3;
+/// The same while there is no network, which seldom concerns one URL alone. A device that happens to be
+/// on a detour when its network returns needs another handshake to get home.
+const UNREACHABLES_PER_DETOUR: usize = 12;
 /// How often a hint has a URL probed whose trial was cut. That may have been the radio's doing, and
 /// meanwhile the device stays at a node that has sent it away, as a slow one does.
 const PROBES_AFTER_A_CUT: u32 = 3;
@@ -42,6 +46,14 @@ pub fn base_url(text: &str, allow_http: bool) -> Result<String, Error> {
     }
 }
 
+/// Where the cause of a failure probably lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Node,
+    Cut,
+    NoNetwork,
+}
+
 /// A stay at one URL. Its number only rises, so that it also tells two stays at one URL apart.
 #[derive(Clone, Debug)]
 pub struct Visit {
@@ -63,6 +75,14 @@ struct Known {
     not_before: Option<Instant>,
 }
 
+/// What has become of choosing the first URL by its rank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Guess {
+    Unchecked,
+    /// The cloud names none of the URLs. They may be proxies, and a whole region must not stay with one.
+    Baseless,
+}
+
 #[derive(Clone, Debug)]
 pub struct Urls {
     all: Vec<Known>,
@@ -73,6 +93,7 @@ pub struct Urls {
     cuts: usize,
     /// Whether a hint has led here, and nothing has been answered since.
     is_on_trial: bool,
+    guess: Option<Guess>,
     /// The number of a visit, and for how long its dropped requests have waited since its last reply.
     silence: (usize, Duration),
 }
@@ -80,7 +101,16 @@ pub struct Urls {
 impl Urls {
     pub fn new(all: Vec<String>) -> Urls {
         let all = all.into_iter().map(|url| Known { url, ..Known::default() }).collect();
-        Urls { all, visit: 0, home: None, cuts: 0, is_on_trial: false, silence: Default::default() }
+        let (visit, home, cuts, is_on_trial, guess, silence) = Default::default();
+        Urls { all, visit, home, cuts, is_on_trial, guess, silence }
+    }
+
+    /// Begins at the URL that the cloud will name for `region`, if these are those of its nodes. That
+    /// saves a handshake.
+    pub fn starting_at_writer_of(mut self, region: &str) -> Urls {
+        let best = (0..self.count()).max_by_key(|&place| rank(&self.all[place].url, region));
+        (self.visit, self.home, self.guess) = (best.expect("it has a URL"), best, Some(Guess::Unchecked));
+        self
     }
 
     pub fn count(&self) -> usize {
@@ -116,11 +146,11 @@ impl Urls {
     }
 
     /// Moves on, once for all the requests of a visit.
-    pub fn failed(&mut self, visit: &Visit, was_cut: bool) {
+    pub fn failed(&mut self, visit: &Visit, fault: Fault) {
         if visit.number != self.visit {
             return;
         }
-        let place = self.place();
+        let (place, was_cut) = (self.place(), fault != Fault::Node);
         if self.is_on_trial || !was_cut {
             let known = &mut self.all[place];
             let is_first_cut = was_cut && !std::mem::replace(&mut known.was_cut_on_trial, true);
@@ -128,10 +158,16 @@ impl Urls {
             known.probes_left = is_first_cut.then_some(PROBES_AFTER_A_CUT);
             self.home.take_if(|home| *home == place);
         }
+        if self.guess.take_if(|guess| *guess == Guess::Baseless).is_some() {
+            // The next request needs a handshake anyway.
+            self.home = self.home.map(|_| 0);
+        }
         self.cuts += 1;
+        let per_detour =
+            if fault == Fault::NoNetwork { UNREACHABLES_PER_DETOUR } else { CUTS_PER_DETOUR };
         self.go_to(match self.home {
-            Some(home) if self.cuts.is_multiple_of(CUTS_PER_DETOUR) => {
-                home + 1 + (self.cuts / CUTS_PER_DETOUR - 1) % (self.count() - 1).max(1)
+            Some(home) if self.cuts.is_multiple_of(per_detour) => {
+                home + 1 + (self.cuts / per_detour - 1) % (self.count() - 1).max(1)
             }
             Some(home) => home,
             None => place + 1,
@@ -172,7 +208,7 @@ impl Urls {
         if silent.number == self.visit
             && let Some(other) = self.place_of(url).filter(|&other| other != self.place())
         {
-            self.failed(silent, false);
+            self.failed(silent, Fault::Node);
             self.go_to(other);
         }
         let current = self.current();
@@ -187,6 +223,7 @@ impl Urls {
         has_been_healthy_since: impl Fn(&str, Instant) -> bool,
     ) -> Option<String> {
         let hinted = base_url(hint, true).ok().and_then(|url| self.place_of(&url));
+        self.guess = self.guess.filter(|_| hinted.is_none()).map(|_| Guess::Baseless);
         let place = hinted.filter(|&place| place != self.place())?;
         let Known { url, failed, probes_left, .. } = &mut self.all[place];
         failed.take_if(|then| probes_left.is_some() && has_been_healthy_since(url, *then));
@@ -234,7 +271,7 @@ mod tests {
     fn fail(urls: &mut Urls, was_cut: bool) -> char {
         let visit = urls.current();
         // Two requests were under way.
-        (0..2).for_each(|_| urls.failed(&visit, was_cut));
+        (0..2).for_each(|_| urls.failed(&visit, if was_cut { Fault::Cut } else { Fault::Node }));
         host(urls)
     }
 
@@ -242,6 +279,28 @@ mod tests {
     fn cuts_mostly_lead_back_and_yet_reach_every_url() {
         let mut urls = at_a();
         assert_eq!(String::from_iter((0..9).map(|_| fail(&mut urls, true))), "aabaacaab");
+    }
+
+    #[test]
+    fn with_no_network_a_device_is_mostly_at_home_and_yet_tries_every_url() {
+        let mut urls = at_a();
+        let hosts = String::from_iter((0..24).map(|_| {
+            urls.failed(&urls.current(), Fault::NoNetwork);
+            host(&urls)
+        }));
+        assert_eq!(hosts.replace('a', ""), "bc");
+    }
+
+    #[test]
+    fn a_guess_of_the_writer_gives_way_to_the_devices_own_order_if_the_urls_are_not_the_nodes() {
+        let guess = |name: u8| at_a().starting_at_writer_of(&name.to_string());
+        let guessed = (0..).map(guess).find(|urls| host(urls) == 'c').unwrap();
+        for (hint, goes_to) in [("http://c", 'c'), ("http://inner", 'a')] {
+            let mut urls = guessed.clone();
+            urls.follow(hint, |_, _| true);
+            urls.follow("http://inner", |_, _| true);
+            assert_eq!((host(&urls), fail(&mut urls, true)), ('c', goes_to));
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -284,7 +343,7 @@ mod tests {
         let silent = urls.current();
         urls.replace(&silent, "http://c");
         let late = urls.replace(&silent, "http://b");
-        urls.failed(&late, false);
+        urls.failed(&late, Fault::Node);
         assert_eq!(host(&urls), 'c');
     }
 }

@@ -9,7 +9,7 @@
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
-//! | processor time for TLS handshakes | [`HandshakeQueue`] | waits, newest first |
+//! | processor time for TLS handshakes | [`HandshakeQueue`] | waits |
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
 

@@ -25,6 +25,9 @@ const SEAT_KEPT: Duration = Duration::from_secs(10);
 const TURN: Duration = Duration::from_secs(120);
 /// The longest appointment. A tablet of 0.4.0 sends no delete of its own meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// Appointments are so spaced that as many devices return in this time as there are seats. Only those
+/// fill a free seat, and each that finds none costs a refusal.
+const REFILL: Duration = Duration::from_secs(15);
 /// A node is short of seats for this long after it has refused one.
 const SHORTAGE: Duration = Duration::from_secs(10);
 /// A node whose store is only full confirms some upload within this time.
@@ -50,8 +53,6 @@ struct State {
     waiting: BTreeMap<u64, Place>,
     limit: SeatLimit,
     lateness: Duration,
-    /// That queue keeps the tasks prompt, so it has to count as their lateness.
-    are_handshakes_queued: bool,
     round_began: Option<Instant>,
     last_refusal: Option<Instant>,
     /// When an upload was last confirmed, or the seats in use were last few.
@@ -97,10 +98,10 @@ impl Seats {
             state.seated.insert(device, Place::new());
             return Ok(());
         }
-        // The larger the crowd, the sooner one of it finds a free seat. And a shortage that has just
-        // begun may be a burst's, so no wait is much longer than it has lasted.
+        // A shortage that has just begun may be a burst's, whose seats would stand empty until the
+        // appointments. So no wait is much longer than half of the time that it has lasted.
         let lasted = state.crowded_since.get_or_insert(Instant::now()).elapsed();
-        let mut wait = LONGEST_WAIT.mul_f64(rivals_per_seat.min(1.0)).min(ROUND + 2 * lasted);
+        let mut wait = REFILL.mul_f64(rivals_per_seat).min(LONGEST_WAIT).min(ROUND + lasted / 2);
         if !std::mem::replace(&mut place.has_appointment, true) {
             // Those who were refused together must not return together.
             wait = wait.mul_f64(device as f64 / u64::MAX as f64);
@@ -156,8 +157,9 @@ impl Seats {
         self.state.lock().lateness
     }
 
+    /// Handshakes that wait count too, though they cost no seat: they have their own share of the time.
     pub fn are_tasks_late(&self) -> bool {
-        self.state.lock().felt_lateness() > LATE_TASKS
+        self.lateness() > LATE_TASKS || self.handshakes.is_backed_up()
     }
 
     /// Measures how late tasks run. Never returns.
@@ -166,7 +168,7 @@ impl Seats {
             let began = Instant::now();
             sleep(TICK).await;
             self.note_tick(began.elapsed());
-            self.state.lock().are_handshakes_queued = self.handshakes.is_backed_up();
+            self.handshakes.fit_rounds_of(self.lateness().min(LATE_TASKS));
         }
     }
 
@@ -179,10 +181,6 @@ impl Seats {
 }
 
 impl State {
-    fn felt_lateness(&self) -> Duration {
-        self.lateness.max(if self.are_handshakes_queued { 2 * LATE_TASKS } else { Duration::ZERO })
-    }
-
     fn end_round_if_due(&mut self) {
         let now = Instant::now();
         if now - *self.round_began.get_or_insert(now) < ROUND {
@@ -192,7 +190,7 @@ impl State {
         self.seated.retain(|_, seat| seat.lapses > now);
         self.waiting.retain(|_, place| place.lapses > now);
         self.crowded_since.take_if(|_| self.waiting.is_empty());
-        self.limit.end_round(self.seated.len(), !self.waiting.is_empty(), self.felt_lateness());
+        self.limit.end_round(self.seated.len(), !self.waiting.is_empty(), self.lateness);
         if let excess @ 1.. = self.seated.len().saturating_sub(self.limit.get()) {
             let mut oldest = Vec::from_iter(self.seated.iter().map(|(&at, it)| (it.since, at)));
             for &(_, device) in &*oldest.select_nth_unstable(excess).0 {

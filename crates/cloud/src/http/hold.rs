@@ -13,7 +13,9 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::Token;
-use cellsync_protocol::routes::{self, KEEP_ALIVE_INTERVAL};
+use cellsync_protocol::routes::{
+    self, KEEP_ALIVE_HEADER, KEEP_ALIVE_INTERVAL, SHORTEST_KEEP_ALIVE,
+};
 use cellsync_protocol::v2::HistoryId;
 use cellsync_region::{Headline, RegionState};
 use cellsync_server::{bearer, read_body};
@@ -35,8 +37,14 @@ pub(super) const MAX_HELD_POLLS: usize = 64;
 
 /// For how long a poll asks to be held.
 pub(super) fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
-    let seconds: u64 = headers.get(routes::HOLD_HEADER)?.to_str().ok()?.parse().ok()?;
-    Some(Duration::from_secs(seconds.min(routes::MAX_HOLD_SECONDS)))
+    Some(
+        seconds_in(headers, routes::HOLD_HEADER)?
+            .min(Duration::from_secs(routes::MAX_HOLD_SECONDS)),
+    )
+}
+
+fn seconds_in(headers: &HeaderMap, name: &str) -> Option<Duration> {
+    headers.get(name)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
 }
 
 /// Lets a poll go on once memory no longer says that its device is in step, or its hold is over.
@@ -105,19 +113,22 @@ pub(super) async fn keep_alive(State(cloud): Shared, request: Request, next: Nex
     if !is_long || request.headers().contains_key(PEER_KEY) {
         return next.run(request).await;
     }
+    let asked = seconds_in(request.headers(), KEEP_ALIVE_HEADER).unwrap_or(KEEP_ALIVE_INTERVAL);
+    let interval = asked.clamp(SHORTEST_KEEP_ALIVE, KEEP_ALIVE_INTERVAL);
     let mut answering = Box::pin(next.run(request));
-    if let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await {
+    if let Ok(response) = timeout(interval, &mut answering).await {
         return response;
     }
     let zero = || Bytes::from_static(&[0]);
     let rest = stream::unfold(Some(apart(&cloud, answering)), move |answering| async move {
         let mut answering = answering?;
-        let Ok(response) = timeout(KEEP_ALIVE_INTERVAL, &mut answering).await else {
+        let Ok(response) = timeout(interval, &mut answering).await else {
             return Some((zero(), Some(answering)));
         };
         let message = response.filter(|response| response.status().is_success())?.into_body();
         Some((to_bytes(message, MAX_SYNC_BYTES).await.ok()?, None))
     });
     let body = stream::iter([zero()]).chain(rest).map(Ok::<_, Infallible>);
-    ([UNBUFFERED], reply(Body::from_stream(body))).into_response()
+    let promised = [(KEEP_ALIVE_HEADER, interval.as_secs())];
+    ([UNBUFFERED], promised, reply(Body::from_stream(body))).into_response()
 }

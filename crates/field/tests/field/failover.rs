@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use cellsync_protocol::routes::rank;
 use tokio::time::{Instant, sleep};
 
 use crate::link::{Delivery, carries_writes, reply};
@@ -189,4 +190,26 @@ async fn a_poll_that_was_slow_once_does_not_put_off_the_next_failover() {
         site.delete(&["r0"]).await;
         tablet.try_sync(5 * SECOND).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returning_tablet_asks_only_its_regions_writer_though_that_takes_seconds_to_answer() {
+    let site = Site::new("hold").await;
+    let others = (0..).map(|number| format!("https://other-{number}"));
+    let others = others.filter(|url| rank(url, "r") < rank("https://node", "r")).take(5);
+    let cloud = others.chain(["https://node".into()]).collect();
+    let mut tablet = site.tablet().await.restart(|_, options| options.cloud = cloud);
+    let mut direct = 0;
+    for number in 100..132 {
+        tablet = tablet.restart(|_, _| {});
+        tablet.link.throttle();
+        tablet.link.requests.lock().clear();
+        *tablet.link.paused.lock() = Some(("node".into(), Instant::now() + 4 * SECOND));
+        tablet.add([number]);
+        tablet.sync().await;
+        let is_direct = |url: &str| url.starts_with("https://node/sync");
+        direct += u32::from(tablet.link.requests.lock().iter().all(|(_, url)| is_direct(url)));
+    }
+    // A few opens start at a random URL.
+    assert!(direct >= 26, "{direct}");
 }

@@ -38,8 +38,8 @@ async fn slowest_delete(site: &Site, tablet: &Tablet) -> Duration {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_unchanged_region_costs_under_half_a_megabyte_a_day_and_a_delete_takes_under_two_seconds()
- {
+async fn an_unchanged_region_costs_under_two_megabytes_a_day_and_a_delete_takes_under_two_seconds()
+{
     let site = Site::new("hold").await;
     let tablet = online(&site, &["r"], |_| {}).await;
     let before = tablet.link.wire_bytes.load(Relaxed);
@@ -47,9 +47,59 @@ async fn an_unchanged_region_costs_under_half_a_megabyte_a_day_and_a_delete_take
     let bytes = 4 * (tablet.link.wire_bytes.load(Relaxed) - before);
     let slowest = slowest_delete(&site, &tablet).await;
     println!("{bytes} bytes a day; a delete takes {slowest:?} at most");
-    assert!(bytes < 500_000 && slowest < 2 * SECOND);
+    assert!(bytes < 2_000_000 && slowest < 2 * SECOND);
     assert!(*tablet.link.longest_silence.lock() < 55 * SECOND);
     assert_eq!(tablet.engine.status().last_error, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn several_regions_share_those_two_megabytes() {
+    let site = Site::new("hold").await;
+    for region in ["s", "t"] {
+        site.insert(region, 200..210).await;
+    }
+    let tablet = online(&site, &["r", "s", "t"], |_| {}).await;
+    let before = tablet.link.wire_bytes.load(Relaxed);
+    sleep(DAY / 4).await;
+    let bytes = 4 * (tablet.link.wire_bytes.load(Relaxed) - before);
+    println!("{bytes} bytes a day");
+    assert!(bytes < 2_000_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_arrives_within_fifteen_seconds_of_the_silent_loss_of_the_node_that_holds_the_poll()
+ {
+    let site = Site::new("hold").await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    // Before the hold's first zero, and at each moment between two later ones.
+    for number in 0..22 {
+        sleep(SECOND * number as u32 + SECOND / 2).await;
+        tablet.link.lose_connections();
+        site.delete(&[&format!("r{number}")]).await;
+        let lost = Instant::now();
+        while tablet.found().contains(&number) {
+            assert!(lost.elapsed() < 15 * SECOND, "{number}");
+            sleep(SECOND / 20).await;
+        }
+        // A tablet that has missed a first zero expects none until one has come.
+        sleep(11 * SECOND).await;
+        site.insert("r", [1000 + number]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_sends_its_zeros_less_often_costs_one_more_poll() {
+    let site = Site::new("hold").await;
+    let as_of_0_4_0 = |tablet: &Tablet| {
+        tablet.link.intercept(|request| {
+            request.headers_mut().remove("cellsync-keep-alive");
+            Delivery::Passes
+        })
+    };
+    let tablet = online(&site, &["r"], as_of_0_4_0).await;
+    let before = tablet.link.requests.lock().len();
+    sleep(30 * MINUTE).await;
+    assert_eq!(tablet.link.requests.lock().len() - before, 3);
 }
 
 #[tokio::test(start_paused = true)]

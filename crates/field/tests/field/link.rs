@@ -36,6 +36,8 @@ pub enum Delivery {
     Answered(Response<Body>),
     /// The tablet refuses the other side's certificate.
     CertificateRefused,
+    /// Something takes the connection, and closes it during the handshake.
+    HandshakeDropped,
     /// Nothing ever answers.
     Ignored,
 }
@@ -304,6 +306,7 @@ impl Link {
             _ if is_silent() => return std::future::pending().await,
             Delivery::Answered(reply) => return Ok(reply),
             Delivery::CertificateRefused => return Err(io::ErrorKind::InvalidData.into()),
+            Delivery::HandshakeDropped => return Err(io::ErrorKind::ConnectionAborted.into()),
             Delivery::Ignored => return std::future::pending().await,
             delivery => delivery.cuts(),
         };
@@ -343,6 +346,8 @@ impl Link {
         let (air, wire_bytes) = (self.downlink.clone(), self.wire_bytes.clone());
         let (silence, mut heard, mut left) = (self.longest_silence.clone(), sent, reply_cut);
         let body_bytes = self.body_bytes.clone();
+        let link = self.this.clone();
+        let is_lost = move || link.upgrade().is_some_and(|it| it.is_silent(&uri, connection));
         let body = body.into_data_stream().map_err(io::Error::other).map_ok(move |chunk| {
             body_bytes.fetch_add(chunk.len().min(left) as u64, Relaxed);
             wire_bytes.fetch_add((chunk.len() + WRITE_OVERHEAD_BYTES) as u64, Relaxed);
@@ -352,7 +357,11 @@ impl Link {
             left = left.saturating_sub(chunk.len());
             paced(chunk, cut, per_byte, air.clone())
         });
-        Ok(Response::from_parts(head, body.try_flatten().boxed()))
+        let body = body.try_flatten().then(move |packet| {
+            let is_lost = is_lost();
+            async move { if is_lost { std::future::pending().await } else { packet } }
+        });
+        Ok(Response::from_parts(head, body.boxed()))
     }
 }
 

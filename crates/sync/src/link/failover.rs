@@ -102,12 +102,17 @@ impl Link {
         let (mut copies, mut url) = (FuturesUnordered::new(), visit.url.clone());
         // A probe of the first URL, sent with a copy that goes elsewhere.
         let (mut checks, mut is_link_slow) = (FuturesUnordered::new(), false);
+        // The cloud may be busy with everyone's handshakes, and can't say so before this one's.
+        let first_probe = Instant::now() + self.stall_timeout * self.is_cold().into();
         loop {
             let (due, earlier, to) =
                 (Instant::now() + purpose.sending_time(), copies.len(), url.clone());
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
+                if first_probe > Instant::now() {
+                    sleep_until(first_probe).await;
+                }
                 let if_alive = match purpose {
                     Purpose::Upload { .. } if self.has_been_answered() => LEAST_ALLOWANCE_IF_ALIVE,
                     _ => Duration::ZERO,
@@ -331,8 +336,11 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::link::Hold;
     use crate::urls::Urls;
     use crate::{Body, Transport};
+
+    const MINUTE: Duration = Duration::from_secs(60);
 
     /// Nodes that answer probes at once, and other requests after a delay.
     #[derive(Debug, Default)]
@@ -367,7 +375,13 @@ mod tests {
         let collection = Collection { id: 1, dim: 2, metric, model, dtype: Dtype::F32 };
         let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
         let urls = Urls::new(["https://a", "https://b", "https://c"].map(String::from).into());
-        Link::new(cloud.clone(), urls, &token, String::new(), Duration::from_secs(10))
+        Link::new(
+            cloud.clone(),
+            urls,
+            &token,
+            String::new(),
+            Duration::from_secs(10),
+        )
     }
 
     /// The requests, probes included, that it takes to get a reply which is `delay_s` late.
@@ -379,7 +393,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_refused_device_tries_the_next_node_unless_the_whole_cloud_is_busy() {
-        let held_poll = Purpose::Poll { hold: Some(Duration::from_secs(60)) };
+        let held_poll = Purpose::Poll { hold: Some(Hold { length: MINUTE, keep_alive: MINUTE }) };
         for purpose in [Purpose::Download, held_poll] {
             for (says_busy, rest_s, url) in [(false, 0, "https://b"), (true, 30, "https://a")] {
                 let cloud =

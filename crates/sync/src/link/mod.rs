@@ -1,6 +1,7 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
 mod failover;
+mod held;
 mod silence;
 mod stream;
 mod window;
@@ -8,11 +9,12 @@ mod window;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_protocol::{Token, WireError, routes};
+pub use held::Hold;
 use http::{HeaderValue, Method, Response, StatusCode, header};
 use parking_lot::{Mutex, MutexGuard};
 use silence::Wait;
@@ -24,7 +26,7 @@ use crate::budget::{Budget, MESSAGE_BYTES, Share};
 use crate::failure::{Attempt, Failure};
 use crate::probe::{Allowance, Prober};
 use crate::reply::{MessageBytes, Reply};
-use crate::urls::{Urls, Visit};
+use crate::urls::{Fault, Urls, Visit};
 use crate::{Body, Traffic, Transport};
 
 /// A body may take this many times as long to send as expected.
@@ -33,6 +35,8 @@ const STALL_FACTOR: u32 = 2;
 const MAX_PATIENCE: u32 = 4;
 /// A refusal this soon after word that the cloud is busy is taken to have come with that word.
 const SAME_REPLY: Duration = Duration::from_secs(1);
+/// A link is cold once nothing has arrived for this long, which no idle connection outlasts.
+const COLD_AFTER: Duration = Duration::from_secs(90);
 
 /// The way to the cloud.
 #[derive(Debug)]
@@ -59,6 +63,10 @@ pub struct Link {
     reconnects: AtomicU32,
     /// How often a silent node has been left.
     moves: AtomicU32,
+    /// Whether a held poll's zeros are expected to arrive as often as it asks.
+    gets_zeros: AtomicBool,
+    /// When bytes of a reply last arrived.
+    heard: Mutex<Option<Instant>>,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     polls: Mutex<Polls>,
@@ -79,8 +87,8 @@ pub struct Polls {
 /// What a request is for.
 #[derive(Clone, Copy, Debug, Default)]
 pub enum Purpose {
-    /// The cloud may wait for a change for as long as `hold`.
-    Poll { hold: Option<Duration> },
+    /// With a `hold`, the cloud may wait for a change.
+    Poll { hold: Option<Hold> },
     /// Its reply should begin after `sending_time`.
     Upload { sending_time: Duration },
     #[default]
@@ -91,7 +99,7 @@ impl Purpose {
     /// That of a stream of uploads, whose reply begins at once.
     pub const STREAM: Purpose = Purpose::Upload { sending_time: Duration::ZERO };
 
-    fn hold(self) -> Option<Duration> {
+    fn hold(self) -> Option<Hold> {
         if let Purpose::Poll { hold } = self { hold } else { None }
     }
 
@@ -172,6 +180,8 @@ impl Link {
             stalls: 0.into(),
             moves: 0.into(),
             reconnects: 0.into(),
+            gets_zeros: true.into(),
+            heard: Mutex::default(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
             polls: Mutex::default(),
@@ -194,6 +204,12 @@ impl Link {
     /// Until its first reply a link's speed and round trip are unknown, so deadlines are looser.
     pub fn has_been_answered(&self) -> bool {
         self.received_bytes.load(Relaxed) > 0
+    }
+
+    /// Whether the next request needs a handshake, from a cloud whose load is unknown. That is how a
+    /// whole fleet returns.
+    fn is_cold(&self) -> bool {
+        self.heard.lock().is_none_or(|heard| heard.elapsed() > COLD_AFTER)
     }
 
     pub fn logging_time(&self) -> Duration {
@@ -226,7 +242,7 @@ impl Link {
     pub fn rotate(&self, purpose: Purpose) {
         let mut urls = self.urls(purpose);
         let visit = urls.current();
-        urls.failed(&visit, false);
+        urls.failed(&visit, Fault::Node);
         self.transport.reconnect();
     }
 
@@ -295,7 +311,7 @@ impl Link {
                 if are_all_busy || hint.as_ref() == Some(&visit.url) => {}
             Some(failure) => {
                 self.stalls.fetch_add(matches!(failure, Failure::Stalled).into(), Relaxed);
-                urls.failed(visit, matches!(failure, Failure::Cut(_)));
+                urls.failed(visit, failure.fault());
                 if failure.calls_for_new_connections() {
                     // One cut fails every request under way. Reconnecting for each would throw away
                     // the connection that the first one's retry has just opened.
@@ -304,7 +320,9 @@ impl Link {
                     {
                         self.transport.reconnect();
                     }
-                    if purpose.hold().is_none() {
+                    // A gateway that has answered shows that the link works.
+                    let is_gateways = matches!(failure, Failure::Status { message: None, .. });
+                    if purpose.hold().is_none() && !is_gateways {
                         self.interrupted.notify_waiters();
                     }
                 }
@@ -326,12 +344,7 @@ impl Link {
     ) -> Attempt<()> {
         let patience = self.patience();
         let reply = match request.purpose.hold() {
-            Some(hold) => {
-                let (silence, end) = (hold.min(routes::KEEP_ALIVE_INTERVAL), Instant::now() + hold);
-                let sent = self.send(&visit.url, request);
-                let reply = async { Ok(Reply::new(sent.await?, patience, Some(end))) };
-                timeout(silence + patience, reply).await
-            }
+            Some(hold) => Ok(self.send_held(&visit.url, request, hold, patience).await),
             None => {
                 let deadline = patience + STALL_FACTOR * request.purpose.sending_time();
                 let wait = Wait::begin(self, request.purpose, visit);
@@ -351,7 +364,7 @@ impl Link {
             let skipped = unwanted.min(chunk.len() as u64);
             unwanted -= skipped;
             sink(&chunk[skipped as usize..])?;
-            self.count(&self.received_bytes, chunk.len() as u64);
+            self.count_received(chunk.len());
             taken += chunk.len() as u64 - skipped;
             // A proxy may send more than the limit.
             if !share.pay(chunk.len() as u64) && request.limit.is_some() {
@@ -374,7 +387,8 @@ impl Link {
             head = head.header(header::RANGE, format!("bytes={skip}-{}", last.unwrap_or_default()));
         }
         if let Some(hold) = purpose.hold() {
-            head = head.header(routes::HOLD_HEADER, hold.as_secs());
+            head = head.header(routes::HOLD_HEADER, hold.length.as_secs());
+            head = head.header(routes::KEEP_ALIVE_HEADER, hold.keep_alive.as_secs());
         }
         if let Some(nonce) = nonce {
             head = head.header(routes::NONCE_HEADER, nonce);
@@ -398,12 +412,17 @@ impl Link {
     /// How long a request may go without progress.
     fn patience(&self) -> Duration {
         let (stalls, urls) = (self.stalls.load(Relaxed), self.url_count() as u32);
-        // The first URL was picked blindly, so it gets less time if there are others to try.
-        if urls > 1 && stalls < urls && !self.has_been_answered() {
+        // A cold link sends no probes, so its URL gets less time if there are others to try.
+        if urls > 1 && stalls < urls && self.is_cold() {
             return self.stall_timeout / 2;
         }
         // Uploads and downloads each stall once at each URL.
         self.stall_timeout * (1 + stalls / (2 * urls)).min(MAX_PATIENCE)
+    }
+
+    fn count_received(&self, bytes: usize) {
+        *self.heard.lock() = Some(Instant::now());
+        self.count(&self.received_bytes, bytes as u64);
     }
 
     fn count(&self, counter: &AtomicU64, bytes: u64) {

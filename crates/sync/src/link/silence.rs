@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::{Link, Purpose};
-use crate::urls::Visit;
+use crate::urls::{Fault, Visit};
 
 /// A request's wait for its reply to begin. It counts against the node if it is dropped before its end.
 pub(super) struct Wait<'a> {
@@ -38,7 +38,7 @@ impl Drop for Wait<'_> {
         let Some(silence) = urls.silence_of(visit) else { return };
         *silence = since.map_or(Duration::ZERO, |since| *silence + since.elapsed());
         if *silence >= allowed {
-            urls.failed(visit, false);
+            urls.failed(visit, Fault::Node);
             link.transport.reconnect();
         }
     }

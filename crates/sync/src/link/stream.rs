@@ -154,7 +154,7 @@ impl Driver {
                 chunk = reply.next() => chunk.ok_or_else(ended_early)?.map_err(Failure::Cut)?,
                 end = until_silent(&self.link, &self.visit, self.heard, true) => return Err(end),
             };
-            self.link.count(&self.link.received_bytes, chunk.len() as u64);
+            self.link.count_received(chunk.len());
             self.budget.spend(chunk.len() as u64)?;
             unsplit.extend_from_slice(&chunk);
             while let Some(message) = split_message(&mut unsplit)? {

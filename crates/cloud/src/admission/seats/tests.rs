@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use futures::FutureExt;
+
 use super::*;
 
 const STEP_S: f64 = 0.05;
@@ -232,4 +234,45 @@ async fn one_stall_of_the_store_or_pause_of_the_machine_costs_no_seat() {
         node.run(20).await;
         assert_eq!(node.refusals, 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn handshakes_that_wait_cost_a_prompt_node_no_seat() {
+    let mut node = Model::new(Bottleneck::Processors, 4000);
+    let handshakes = node.seats.handshakes.clone();
+    let mut hellos = Vec::from_iter((0..1 << 16).map(|_| handshakes.turn().boxed()));
+    let _turns = Vec::from_iter(hellos.iter_mut().map(|hello| hello.now_or_never()));
+    for _ in 0..15 {
+        node.add(150);
+        node.run(1).await;
+        tokio::time::timeout(2 * TICK, node.seats.watch_lateness()).await.unwrap_err();
+    }
+    assert!(node.seats.are_tasks_late());
+    assert_eq!((node.seats.counts(), node.refusals), ((2250, 0), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_seats_that_a_burst_of_other_work_has_cost_are_soon_filled_again() {
+    let mut node = Model::new(Bottleneck::Processors, 3000);
+    node.add(2000);
+    node.run(10).await;
+    for _ in 0..10 {
+        node.spend(3000.0);
+        node.run(1).await;
+    }
+    node.run(20).await;
+    assert!(node.refusals > 0 && node.run(5).await > 0.9 * 2000.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_times_the_capacity_that_arrives_in_five_seconds_is_mastered_within_a_minute() {
+    let mut node = Model::new(Bottleneck::Processors, 1000);
+    for _ in 0..5 {
+        node.add(1000);
+        node.run(1).await;
+    }
+    for _ in 0..9 {
+        node.run(5).await;
+    }
+    assert!(node.run(10).await >= 900.0);
 }

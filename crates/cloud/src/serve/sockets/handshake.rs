@@ -8,7 +8,7 @@ use axum_server::accept::Accept;
 use axum_server::tls_rustls::RustlsConfig;
 use futures::future::BoxFuture;
 use rustls::server::Acceptor;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 
@@ -44,9 +44,10 @@ impl Handshakes {
             },
             false => None,
         };
+        let began = Instant::now();
         let rest = hello.into_stream_with(self.config.get_inner(), allow_ticket);
         if let Some(turn) = turn {
-            tokio::spawn(turn.end());
+            tokio::spawn(turn.end(began.elapsed()));
         }
         timeout(PATIENCE, rest).await?
     }

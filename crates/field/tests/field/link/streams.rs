@@ -57,6 +57,7 @@ pub async fn carry(
         _ if connection.is_silent() => pending().await,
         Delivery::Answered(reply) => return Ok((sleep(round_trip).await, reply).1),
         Delivery::CertificateRefused => return Err(io::ErrorKind::InvalidData.into()),
+        Delivery::HandshakeDropped => return Err(io::ErrorKind::ConnectionAborted.into()),
         _ => {}
     }
     let (first, sender) = (connection.send_up(&first, &upload), connection.clone());

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use cellsync_protocol::sealed_len;
+use cellsync_protocol::v2::{Frame, open};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -53,7 +55,9 @@ async fn a_revoked_tablet_uses_under_ten_megabytes_a_day() {
 #[tokio::test(start_paused = true)]
 async fn a_lasting_refusal_costs_under_ten_megabytes_a_day_however_many_regions_and_urls() {
     for count in [1, 8] {
-        for refusal in ["certificate", "token", "gateway", "gateways that differ", "login page"] {
+        for refusal in
+            ["certificate", "no nodes", "token", "gateway", "gateways that differ", "login page"]
+        {
             let site = Site::with_dim("hold", 384).await;
             let names = Vec::from_iter((1..count).map(|number| format!("r{number}")));
             for name in &names {
@@ -66,6 +70,7 @@ async fn a_lasting_refusal_costs_under_ten_megabytes_a_day_however_many_regions_
             tablet.add(100..400);
             match refusal {
                 "certificate" => tablet.link.intercept(|_| Delivery::CertificateRefused),
+                "no nodes" => tablet.link.intercept(|_| Delivery::HandshakeDropped),
                 "token" => drop(site.call("DELETE", "devices/t", Value::Null).await),
                 "gateway" => tablet.link.intercept(|_| Delivery::Answered(reply(403, &[], "No"))),
                 "gateways that differ" => refuse_in_turn(&tablet),
@@ -186,4 +191,44 @@ async fn a_tablet_that_waits_for_a_seat_keeps_its_appointments_and_sends_its_del
     tablet.link.heal();
     sleep(90 * SECOND).await;
     assert_eq!(tablet.engine.status().pending, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_failure_nor_a_hundred_earlier_opens_make_a_delete_wait_for_a_seat() {
+    for (status, retry_after, opens) in [(502, "", 0), (503, "1", 0), (503, "1", 100)] {
+        let site = Site::with_dim("hold", 384).await;
+        let mut tablet = site.tablet().await;
+        tablet.add([99]);
+        tablet.sync().await;
+        for number in 0..=opens {
+            tablet = tablet.restart(|_, _| {});
+            tablet.add([100 + number]);
+        }
+        let mut has_failed = false;
+        tablet.link.intercept(move |request| {
+            if has_captures(request.body()) {
+                let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
+                Delivery::Answered(reply(
+                    429,
+                    &[("retry-after", "60"), ("cellsync-busy", "1")],
+                    body,
+                ))
+            } else if carries_writes(request) && !std::mem::replace(&mut has_failed, true) {
+                Delivery::Answered(reply(status, &[("retry-after", retry_after)], ""))
+            } else {
+                Delivery::Passes
+            }
+        });
+        tablet.run_in_background();
+        sleep(10 * SECOND).await;
+        tablet.engine.delete(&["t/99"]).unwrap();
+        sleep(10 * SECOND).await;
+        assert_eq!(tablet.engine.status().pending, opens + 1, "{status}, {opens} opens");
+    }
+}
+
+fn has_captures(upload: &[u8]) -> bool {
+    let frames = sealed_len(upload).ok().and_then(|head| upload.get(head..)).unwrap_or_default();
+    let first = sealed_len(frames).ok().and_then(|len| open::<Frame>(&frames[..len]).ok());
+    first.is_some_and(|frame| frame.writes[0].payload.is_some())
 }

@@ -48,3 +48,21 @@ async fn the_time_of_the_last_sync_is_before_any_write_that_the_tablet_lacks() {
         assert!((began_ms..deleted_ms).contains(&status.last_sync_ms.unwrap()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn answers_to_uploads_stand_in_for_the_polls_beside_a_pack_and_delay_no_wipe() {
+    let site = Site::with_dim("hold", 384).await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    site.insert_large(100..1100).await;
+    tablet.add(2000..5000);
+    tablet.link.throttle();
+    tablet.run_in_background();
+    sleep(10 * SECOND).await;
+    tablet.link.requests.lock().clear();
+    sleep(55 * SECOND).await;
+    assert!(!tablet.link.requests.lock().iter().any(|(_, url)| url.ends_with("/poll")));
+    site.call("DELETE", "devices/t?wipe=true", serde_json::Value::Null).await;
+    sleep(32 * SECOND).await;
+    assert!(tablet.engine.status().wiped);
+}

@@ -1,0 +1,51 @@
+//! Telling a held poll from one whose node is lost, by the zeros that keep it alive.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use cellsync_protocol::routes::{KEEP_ALIVE_HEADER, KEEP_ALIVE_INTERVAL};
+use tokio::time::{Instant, timeout};
+
+use super::{Link, Request};
+use crate::failure::{Attempt, Failure};
+use crate::reply::{Held, Reply};
+
+/// How late a zero may be. The first may have waited for a handshake.
+const LATE_ZERO: Duration = Duration::from_millis(2500);
+
+/// What a poll asks of the cloud, if that should wait for a change.
+#[derive(Clone, Copy, Debug)]
+pub struct Hold {
+    pub length: Duration,
+    /// The time between two zeros.
+    pub keep_alive: Duration,
+}
+
+impl Link {
+    /// Sends a held poll, and waits for its reply to begin.
+    pub(super) async fn send_held(
+        &self,
+        url: &str,
+        request: &Request,
+        Hold { length, keep_alive }: Hold,
+        patience: Duration,
+    ) -> Attempt<Reply> {
+        let (sent, at_most) = (Instant::now(), length.min(KEEP_ALIVE_INTERVAL) + patience);
+        let silence = |has_zeros: bool| match self.is_cloud_busy() {
+            _ if !has_zeros || length <= KEEP_ALIVE_INTERVAL => at_most,
+            true => keep_alive + patience,
+            false => keep_alive + LATE_ZERO,
+        };
+        let reply = timeout(silence(self.gets_zeros.load(Relaxed)), self.send(url, request)).await;
+        // A proxy that buffers and a node of 0.4.0 look like a lost node, but only once.
+        let Ok(reply) = reply else {
+            self.gets_zeros.store(false, Relaxed);
+            return Err(Failure::Stalled);
+        };
+        let reply = reply?;
+        let has_zeros = reply.headers().get(KEEP_ALIVE_HEADER) == Some(&keep_alive.as_secs().into());
+        self.gets_zeros.fetch_or(has_zeros && sent.elapsed() < silence(true), Relaxed);
+        let held = Held { until: sent + length, silence: silence(has_zeros) };
+        Ok(Reply::new(reply, patience, Some(held)))
+    }
+}

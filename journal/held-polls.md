@@ -35,3 +35,14 @@ then one every 5 s.
 With real sockets, 2,000 idle clients in 300 regions cost $142 a month in requests, where the virtual clock said $35. I blamed the busy machine,
 but the nodes' counters showed 40 polls a second. A single cut between 12 and 100 s into a hold had been taken for a proxy's limit, and
 that tablet then held its polls for as little as 10 s, for an hour. Now two holds must fail after the same time.
+
+## Noticing a lost node
+
+With a zero every 50 s, a silently lost node kept deletes from its idle tablets for 55 s. The target became 15 s within 2 MB a day. A zero costs 167 bytes with IPv6 and its acknowledgement, so one every 10 s
+makes 1.61 MB in all, and leaves 2.5 s for its delay and 2.5 s for the next poll and its pack.
+
+- **The tablet asks for the interval.** Tablets of 0.4.0 would pay for zeros that they don't watch, and a tablet with several regions holds a poll for each.
+- **It expects them until one wait has failed.** A buffering proxy and a node of 0.4.0 are as silent as a lost node. Waiting for proof first would have left each first hold unwatched. A zero that comes on time restores the watch.
+- **Ten seconds for each region was too dear.** Three regions took 2.01 MB, as the polls themselves cost 0.17 MB each.
+
+The zeros took a gateway that refuses only uploads past its 10 MB a day. Each of its refusals had also ended the held poll, which a gateway's answer no longer does.

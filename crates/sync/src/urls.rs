@@ -109,7 +109,8 @@ impl Urls {
     /// saves a handshake.
     pub fn starting_at_writer_of(mut self, region: &str) -> Urls {
         let best = (0..self.count()).max_by_key(|&place| rank(&self.all[place].url, region));
-        (self.visit, self.home, self.guess) = (best.expect("it has a URL"), best, Some(Guess::Unchecked));
+        (self.visit, self.home, self.guess) =
+            (best.expect("it has a URL"), best, Some(Guess::Unchecked));
         self
     }
 

@@ -1,8 +1,8 @@
 """A tablet has no seat, and an appointment in 60 s. One of its deletes meets a single 502.
 
-That delete then waits out the appointment, though deletes need no seat. A gate before a real node
-plays the refusals. CASE=503, with Retry-After, is a control that passes. With CASE=503 OPENS=200
-no fault is needed, as the tablet can't announce all its streams at once.
+That delete once waited out the appointment, though deletes need no seat. A gate before a real node
+plays the refusals. CASE=503 adds Retry-After. With OPENS=200 it still fails, as the tablet can't
+announce all its streams at once.
 
 Right: each delete is logged within seconds.
 """

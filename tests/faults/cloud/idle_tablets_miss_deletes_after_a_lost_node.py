@@ -1,10 +1,7 @@
 """Ten idle tablets sync by themselves, and have both nodes' URLs. One node is lost without closing
 its connections, as in a power cut. The other takes over within seconds and confirms a delete in
-each region. The tablets whose polls the lost node held go on finding the deleted record for 55 s.
-
-The cause: a held poll's only sign of life is a zero byte every 50 s (`KEEP_ALIVE_INTERVAL` in
-crates/protocol/src/routes.rs). That is the price of an idle tablet's megabyte a day, but no
-document gives it, and docs/operations.md says that a lost node's work is taken over within seconds.
+each region. The tablets whose polls the lost node held once found the deleted record for 55 s, as a
+held poll's only sign of life was a zero byte every 50 s.
 
 Right: the deletes reach the tablets within PATIENCE_S, which is three times the target for a stall.
 CONTROL=1 loses no node.

@@ -1,12 +1,9 @@
-"""A tablet sends a TLS hello every second, for as long as something takes its connections and then
-closes them. A TCP balancer does that while no node is up.
-
-docs/links.md says that the pause grows up to 5 minutes when "TLS fails to begin". But an end of the
-stream in the handshake counts as a cut link, which "costs nothing" and is tried again within a
-second for ever. Each try sends 1.5 KB, and keeps the radio awake. It takes two and a half minutes.
+"""Something takes a tablet's connections and then closes them, as a TCP balancer does while no node
+is up. That once counted as a cut link, so the tablet sent a TLS hello of 1.5 KB every second for
+ever, and kept its radio awake. It takes two and a half minutes.
 
 Right: after 90 s of that, at most 15 tries a minute. With CONTROL=1 the listener answers each hello
-with a line of text, and the tablet backs off.
+with a line of text.
 """
 
 import os

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 /// The fewest handshakes that each core makes in one round of its tasks.
 const TURNS_PER_CORE: usize = 4;
 /// The part of a round that their costly steps may take in any case. With the rest of a connection's
-/// work and its first request, that is about half of it.
-const SHARE_OF_ROUND: f64 = 0.125;
+/// work and its first request, that is a third to a half of it.
+const SHARE_OF_ROUND: f64 = 1.0 / 16.0;
 /// How much of the mean time of that step one sample replaces.
 const STEP_WEIGHT: f64 = 1.0 / 64.0;
 /// A cold tablet gives up after 5 s, and needs up to two of them after its turn.
@@ -168,7 +168,7 @@ mod tests {
     async fn handshakes_keep_their_share_of_the_time_when_rounds_are_long() {
         let queue = Arc::new(HandshakeQueue::new(TURNS_PER_CORE));
         queue.turn().await.end(Duration::from_micros(250)).await;
-        for (round_ms, turns) in [(101, 50), (0, TURNS_PER_CORE)] {
+        for (round_ms, turns) in [(101, 25), (0, TURNS_PER_CORE)] {
             queue.fit_rounds_of(Duration::from_millis(round_ms));
             let taken = Vec::from_iter((0..99).map_while(|_| queue.turn().now_or_never()));
             assert_eq!(taken.len(), turns);

@@ -23,6 +23,10 @@ const DEEPEST_CUT: f64 = 0.5;
 const SLIGHTEST_CUT: f64 = 0.95;
 /// How much the seats grow in a round with no delay at all.
 const GROWTH: f64 = 0.4;
+/// Below this load they double instead, up to what the node has shown it can take.
+const LIGHT_LOAD: f64 = 0.5;
+/// How much of that showing each later round keeps.
+const PROOF_DECAY: f64 = 0.99;
 /// A delay is none of the load's doing if so many cuts, of half the seats in all, leave it this near.
 const CUTS_IN_VAIN: u32 = 3;
 const PLATEAU_SPREAD: f64 = 0.2;
@@ -36,8 +40,9 @@ pub(super) struct SeatLimit {
     last_cut: Option<Instant>,
     /// How long this round's uploads took, of those that began since.
     delays: Vec<Duration>,
-    /// A store that is down is no busier for the seats, and they are wanted the moment it is back.
-    has_confirmed: bool,
+    /// How many uploads this round has confirmed, and the most that a recent one has.
+    confirmed: usize,
+    most_confirmed: usize,
     /// The part of a confirmation's delay that is none of the load's doing.
     unloaded_delay: Duration,
     plateau: Plateau,
@@ -74,9 +79,14 @@ impl SeatLimit {
         self.limit.unwrap_or(usize::MAX)
     }
 
+    /// So many seats were lately no more than the node could carry, as none confirms an upload in each round.
+    pub fn proven(&self) -> usize {
+        self.most_confirmed.max(LEAST_SEATS)
+    }
+
     /// Notes the end of an upload that `began` to be logged then.
     pub fn note_upload(&mut self, began: Instant, is_confirmed: bool) {
-        self.has_confirmed |= is_confirmed;
+        self.confirmed += usize::from(is_confirmed);
         // A refusal is quick however long the queue is.
         let is_telling = is_confirmed || began.elapsed() > LATE_CONFIRMATIONS;
         if is_telling && self.last_cut.is_none_or(|cut| cut <= began) {
@@ -86,6 +96,8 @@ impl SeatLimit {
 
     /// Ends a round in which so many devices were `seated`, and tasks ran this late.
     pub fn end_round(&mut self, seated: usize, is_anyone_waiting: bool, lateness: Duration) {
+        self.most_confirmed =
+            self.confirmed.max((self.most_confirmed as f64 * PROOF_DECAY) as usize);
         let of_tasks = lateness.div_duration_f64(LATE_TASKS);
         let load = match self.load_of_confirmations(seated) {
             Some(of_confirmations) => of_confirmations.max(of_tasks),
@@ -97,7 +109,9 @@ impl SeatLimit {
         self.late_rounds = if load > 1.0 { self.late_rounds + 1 } else { 0 };
         if load <= 1.0 {
             self.plateau = Plateau::default();
-            let grown = scaled(1.0 + GROWTH * (1.0 - load).powi(2));
+            // The cuts may have been for other work, such as the arrival of a fleet.
+            let regained = if load < LIGHT_LOAD { self.proven().min(2 * seated) } else { 0 };
+            let grown = scaled(1.0 + GROWTH * (1.0 - load).powi(2)).max(regained);
             self.limit = self.limit.filter(|_| is_anyone_waiting).map(|limit| limit.max(grown));
         } else if self.late_rounds >= ROUNDS_TO_STAND && !is_draining {
             // A saturated node's delay is in proportion to its seats. The root keeps a cut from
@@ -113,7 +127,8 @@ impl SeatLimit {
     /// region or a lost node leaves some quick.
     fn load_of_confirmations(&mut self, seated: usize) -> Option<f64> {
         let mut delays = std::mem::take(&mut self.delays);
-        if !std::mem::take(&mut self.has_confirmed) || delays.is_empty() {
+        // A store that is down is no busier for the seats, and they are wanted the moment it is back.
+        if std::mem::take(&mut self.confirmed) == 0 || delays.is_empty() {
             return None;
         }
         let rank = (delays.len() - 1) / 4;

@@ -25,9 +25,9 @@ const SEAT_KEPT: Duration = Duration::from_secs(10);
 const TURN: Duration = Duration::from_secs(120);
 /// The longest appointment. A tablet of 0.4.0 sends no delete of its own meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// Appointments are so spaced that as many devices return in this time as there are seats. Only those
-/// fill a free seat, and each that finds none costs a refusal.
-const REFILL: Duration = Duration::from_secs(15);
+/// A refusal costs about as much as an upload, and only a device that returns can fill a free seat. So
+/// appointments are spaced for one return in so many of the uploads that the node has shown it can take.
+const UPLOADS_PER_RETURN: f64 = 12.0;
 /// A node is short of seats for this long after it has refused one.
 const SHORTAGE: Duration = Duration::from_secs(10);
 /// A node whose store is only full confirms some upload within this time.
@@ -98,10 +98,11 @@ impl Seats {
             state.seated.insert(device, Place::new());
             return Ok(());
         }
-        // A shortage that has just begun may be a burst's, whose seats would stand empty until the
-        // appointments. So no wait is much longer than half of the time that it has lasted.
+        let rounds =
+            UPLOADS_PER_RETURN * (state.waiting.len() + 1) as f64 / state.limit.proven() as f64;
+        // A shortage that has just begun may be a burst's, so no wait is much longer than it has lasted.
         let lasted = state.crowded_since.get_or_insert(Instant::now()).elapsed();
-        let mut wait = REFILL.mul_f64(rivals_per_seat).min(LONGEST_WAIT).min(ROUND + lasted / 2);
+        let mut wait = ROUND.mul_f64(rounds).min(LONGEST_WAIT).min(ROUND + 2 * lasted);
         if !std::mem::replace(&mut place.has_appointment, true) {
             // Those who were refused together must not return together.
             wait = wait.mul_f64(device as f64 / u64::MAX as f64);

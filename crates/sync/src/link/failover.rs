@@ -29,13 +29,17 @@ const USUAL_PROBE_TIME: Duration = Duration::from_secs(2);
 const PROBE_SPREAD: Duration = Duration::from_millis(400);
 /// How much less a deferred reply's next byte is allowed than its first. No upload queues ahead of it.
 const QUEUEING_TIME: Duration = Duration::from_millis(300);
-/// How long the first probe has before a second is sent.
-const HEAD_START: Duration = Duration::from_secs(1);
+/// How long the first probe has before a second is sent. With less than a handshake takes beside a
+/// download, each of a lost node's downloads would cost the others two.
+const HEAD_START: Duration = Duration::from_millis(1500);
+/// How much later than a reply a download's next bytes may be. They are late by the device's own
+/// pauses too, and nothing is sent again for them.
+const DOWNLOAD_SLACK: Duration = Duration::from_secs(1);
 
 /// The least that a heartbeat may be late, and the least while the cloud is busy.
 const LEAST_HEARTBEAT_ALLOWANCE: Duration = Duration::from_millis(350);
 const BUSY_HEARTBEAT_ALLOWANCE: Duration = Duration::from_millis(2500);
-/// The [`HEAD_START`] when a stream's node is lost.
+/// The [`HEAD_START`] when a stream's node is lost. The next node may be slow, and the stall has no slack.
 const STREAM_HEAD_START: Duration = Duration::from_millis(600);
 /// A balancer may give the first probe to that very node.
 const BALANCED_STREAM_HEAD_START: Duration = Duration::from_millis(100);
@@ -82,7 +86,8 @@ impl Link {
         purpose: Purpose,
     ) -> Attempt<Option<Bytes>> {
         let is_download = matches!(purpose, Purpose::Download);
-        let lost = self.until_lost(&visit.url, purpose, Instant::now(), 1, Duration::ZERO);
+        let due = Instant::now() + DOWNLOAD_SLACK;
+        let lost = self.until_lost(&visit.url, purpose, due, 1, Duration::ZERO);
         tokio::select! {
             biased;
             chunk = reply.next() => chunk,
@@ -375,13 +380,7 @@ mod tests {
         let collection = Collection { id: 1, dim: 2, metric, model, dtype: Dtype::F32 };
         let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
         let urls = Urls::new(["https://a", "https://b", "https://c"].map(String::from).into());
-        Link::new(
-            cloud.clone(),
-            urls,
-            &token,
-            String::new(),
-            Duration::from_secs(10),
-        )
+        Link::new(cloud.clone(), urls, &token, String::new(), Duration::from_secs(10))
     }
 
     /// The requests, probes included, that it takes to get a reply which is `delay_s` late.
@@ -426,14 +425,26 @@ mod tests {
     async fn a_late_reply_costs_no_probe_or_copy_for_a_while_after_the_cloud_has_said_that_it_is_busy()
      {
         let cloud = Arc::new(Cloud { says_busy: true.into(), ..Cloud::default() });
+        let link = link_to(&cloud);
+        link.count_received(1);
         // The one probe tells it.
-        assert_eq!(cost(&link_to(&cloud), &cloud, 4).await, 2);
+        assert_eq!(cost(&link, &cloud, 4).await, 2);
 
         let link = link_to(&cloud);
         assert_eq!(cost(&link, &cloud, 0).await, 1);
         *cloud.says_busy.lock() = false;
         assert_eq!(cost(&link, &cloud, 4).await, 1);
-        sleep(Duration::from_secs(90)).await;
+        sleep(Duration::from_secs(89)).await;
         assert!(cost(&link, &cloud, 9).await > 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_reply_costs_no_probe_at_the_start_or_after_a_time_offline() {
+        let cloud = Arc::new(Cloud::default());
+        let link = link_to(&cloud);
+        for _ in 0..2 {
+            assert_eq!(cost(&link, &cloud, 4).await, 1);
+            sleep(2 * MINUTE).await;
+        }
     }
 }

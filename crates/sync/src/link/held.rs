@@ -43,7 +43,8 @@ impl Link {
             return Err(Failure::Stalled);
         };
         let reply = reply?;
-        let has_zeros = reply.headers().get(KEEP_ALIVE_HEADER) == Some(&keep_alive.as_secs().into());
+        let has_zeros =
+            reply.headers().get(KEEP_ALIVE_HEADER) == Some(&keep_alive.as_secs().into());
         self.gets_zeros.fetch_or(has_zeros && sent.elapsed() < silence(true), Relaxed);
         let held = Held { until: sent + length, silence: silence(has_zeros) };
         Ok(Reply::new(reply, patience, Some(held)))

@@ -254,25 +254,31 @@ async fn handshakes_that_wait_cost_a_prompt_node_no_seat() {
 #[tokio::test(start_paused = true)]
 async fn the_seats_that_a_burst_of_other_work_has_cost_are_soon_filled_again() {
     let mut node = Model::new(Bottleneck::Processors, 3000);
-    node.add(2000);
+    node.add(2500);
     node.run(10).await;
-    for _ in 0..10 {
+    for _ in 0..20 {
         node.spend(3000.0);
         node.run(1).await;
     }
-    node.run(20).await;
-    assert!(node.refusals > 0 && node.run(5).await > 0.9 * 2000.0);
+    node.run(30).await;
+    assert!(node.refusals > 0 && node.run(10).await > 0.9 * 2500.0);
+}
+
+/// What a node confirms in the ten seconds up to `until_s`, as a share of its capacity. Five times that
+/// arrive as fast as it takes them, each with its polls too.
+async fn share_under_overload(until_s: u32) -> f64 {
+    let (mut node, mut confirmed) = (Model::new(Bottleneck::Processors, 1000), Vec::new());
+    for _ in 0..until_s {
+        let is_behind = node.queue.iter().map(|(cost, _)| cost).sum::<f64>() > 2.0 * node.capacity;
+        let arrivals = (5000 - node.tablets.len()).min(if is_behind { 80 } else { 200 });
+        node.add(arrivals);
+        (0..arrivals).for_each(|_| node.spend(2.0));
+        confirmed.push(node.run(1).await / node.capacity);
+    }
+    confirmed.iter().rev().take(10).sum::<f64>() / 10.0
 }
 
 #[tokio::test(start_paused = true)]
-async fn five_times_the_capacity_that_arrives_in_five_seconds_is_mastered_within_a_minute() {
-    let mut node = Model::new(Bottleneck::Processors, 1000);
-    for _ in 0..5 {
-        node.add(1000);
-        node.run(1).await;
-    }
-    for _ in 0..9 {
-        node.run(5).await;
-    }
-    assert!(node.run(10).await >= 900.0);
+async fn nine_tenths_of_the_capacity_is_confirmed_a_minute_after_five_times_it_began_to_arrive() {
+    assert!(share_under_overload(60).await >= 0.9);
 }

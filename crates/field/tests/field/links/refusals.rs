@@ -193,38 +193,46 @@ async fn a_tablet_that_waits_for_a_seat_keeps_its_appointments_and_sends_its_del
     assert_eq!(tablet.engine.status().pending, 0);
 }
 
+/// A tablet that was opened so often has no seat, and its delete fails once with this status.
+async fn delete_with_no_seat(status: u16, retry_after: &'static str, opens: u64) {
+    let site = Site::with_dim("hold", 384).await;
+    let mut tablet = site.tablet().await;
+    tablet.add([99]);
+    tablet.sync().await;
+    for number in 0..=opens {
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([100 + number]);
+    }
+    let mut has_failed = false;
+    tablet.link.intercept(move |request| {
+        if has_captures(request.body()) {
+            let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
+            Delivery::Answered(reply(429, &[("retry-after", "60"), ("cellsync-busy", "1")], body))
+        } else if carries_writes(request) && !std::mem::replace(&mut has_failed, true) {
+            Delivery::Answered(reply(status, &[("retry-after", retry_after)], ""))
+        } else {
+            Delivery::Passes
+        }
+    });
+    tablet.run_in_background();
+    sleep(10 * SECOND).await;
+    tablet.engine.delete(&["t/99"]).unwrap();
+    sleep(10 * SECOND).await;
+    assert_eq!(tablet.engine.status().pending, opens + 1, "the delete waits: {status}, {opens}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn neither_a_failure_nor_a_hundred_earlier_opens_make_a_delete_wait_for_a_seat() {
     for (status, retry_after, opens) in [(502, "", 0), (503, "1", 0), (503, "1", 100)] {
-        let site = Site::with_dim("hold", 384).await;
-        let mut tablet = site.tablet().await;
-        tablet.add([99]);
-        tablet.sync().await;
-        for number in 0..=opens {
-            tablet = tablet.restart(|_, _| {});
-            tablet.add([100 + number]);
-        }
-        let mut has_failed = false;
-        tablet.link.intercept(move |request| {
-            if has_captures(request.body()) {
-                let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
-                Delivery::Answered(reply(
-                    429,
-                    &[("retry-after", "60"), ("cellsync-busy", "1")],
-                    body,
-                ))
-            } else if carries_writes(request) && !std::mem::replace(&mut has_failed, true) {
-                Delivery::Answered(reply(status, &[("retry-after", retry_after)], ""))
-            } else {
-                Delivery::Passes
-            }
-        });
-        tablet.run_in_background();
-        sleep(10 * SECOND).await;
-        tablet.engine.delete(&["t/99"]).unwrap();
-        sleep(10 * SECOND).await;
-        assert_eq!(tablet.engine.status().pending, opens + 1, "{status}, {opens} opens");
+        delete_with_no_seat(status, retry_after, opens).await;
     }
+}
+
+/// A known bug. One upload can't announce so many streams.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the delete waits")]
+async fn two_hundred_earlier_opens_make_no_delete_wait_for_a_seat() {
+    delete_with_no_seat(503, "1", 200).await;
 }
 
 fn has_captures(upload: &[u8]) -> bool {

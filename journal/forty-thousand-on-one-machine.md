@@ -27,4 +27,4 @@ I cut the first three runs' output too short, so their verdict is only their exi
 - **Some clients confirm nothing in the whole run.** A turn comes only after 120 s, so so short a run can't show whether any starves.
 - **GETs are over twice the model's 1,460.** The model has no downloads.
 
-No question here needs several machines yet.
+Later runs still filled the machine, which leaves [two questions for several machines](where-the-fleets-time-goes.md#what-one-machine-cant-show).

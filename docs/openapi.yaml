@@ -9,6 +9,8 @@ info:
     429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
     field and an unknown query parameter are refused with 400.
 
+    Every POST takes the query parameter `model`. It is then refused with 409, unless the collection names that embedding model.
+
     Devices use a binary protocol under `/sync/v1`, which is not described here.
 servers:
   - url: http://127.0.0.1:7700
@@ -190,6 +192,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Lets the captures before a cursor expire, once they have passed their retention
+      security: [{key: [reviewer]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
@@ -296,6 +299,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Makes records of those held captures that are live at that point in the log
+      security: [{key: [reviewer]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
@@ -380,6 +384,70 @@ paths:
             example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
       responses:
         "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/list:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: A page of the records that match, with no vectors
+      description: The order is the same in every version, so paging gives a record once. Held captures are not records.
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {type: [object, "null"], description: "Any of the forms in filters.md."}
+                after: {type: [string, "null"], description: The `next` of the page before.}
+                limit: {type: [integer, "null"], minimum: 1, maximum: 10000, default: 1000}
+            example: {limit: 100}
+      responses:
+        "200":
+          description: A page. The last has a null `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, records, next]
+                properties:
+                  version: {type: integer}
+                  records:
+                    type: array
+                    items: {type: object, additionalProperties: false, required: [id, payload], properties: {id: {type: string}, payload: {}}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/count:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Counts exactly the records that match
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {type: [object, "null"], description: "Any of the forms in filters.md."}
+                by: {type: [string, "null"], description: "A field or a path, with up to 100,000 values among the matches."}
+            example: {filter: {manual: ups-3}, by: edition}
+      responses:
+        "200":
+          description: How many records match, and how many of those have each value, largest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, count, groups]
+                properties:
+                  version: {type: integer}
+                  count: {type: integer}
+                  groups:
+                    type: array
+                    items: {type: object, additionalProperties: false, required: [value, count], properties: {value: {}, count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/search:
     post:
@@ -470,7 +538,9 @@ paths:
     get:
       summary: Every record of one version, as it was given
       security: [{key: [read_only]}]
-      parameters: [{$ref: "#/components/parameters/checkedEnd"}]
+      parameters:
+        - {$ref: "#/components/parameters/checkedEnd"}
+        - {name: vectors, in: query, description: "If false, a line has only `id` and `payload`.", schema: {type: boolean, default: true}}
       responses:
         "200": {description: One record on each line., content: {application/jsonl: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -806,7 +876,7 @@ paths:
 
 components:
   securitySchemes:
-    key: {type: http, scheme: bearer, description: An admin key may do all that a read-only key may.}
+    key: {type: http, scheme: bearer, description: "An admin's key may do all that a reviewer's may, and that all that a read-only key may."}
     keyAsPassword: {type: http, scheme: basic, description: "Any name, with a key as the password."}
   parameters:
     region: {name: region, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -901,7 +971,7 @@ components:
     Vector: {type: array, minItems: 2, maxItems: 4096, items: {type: number, format: float}}
     Versions: {type: object, additionalProperties: {type: integer}}
     CaptureMode: {enum: [share, hold]}
-    Role: {enum: [admin, read_only]}
+    Role: {enum: [admin, reviewer, read_only]}
     First:
       type: object
       description: >-

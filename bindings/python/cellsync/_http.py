@@ -8,6 +8,7 @@ import time
 import uuid
 from functools import partial
 from typing import IO, Any
+from urllib.parse import urlencode
 
 import urllib3
 
@@ -45,8 +46,14 @@ class Connection:
     """Sends requests to the nodes that `url` names, with commas between."""
 
     def __init__(
-        self, url: str, key: str, ca: str | os.PathLike[str] | None, timeout_s: float
+        self,
+        url: str,
+        key: str,
+        ca: str | os.PathLike[str] | None,
+        timeout_s: float,
+        model: str | None,
     ) -> None:
+        self._model = model
         self._urls = [one.strip().rstrip("/") for one in url.split(",")]
         self._turn, self._timeout_s = 0, timeout_s
         for one in self._urls:
@@ -137,6 +144,8 @@ class Connection:
         headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1", _ORDERS: "1"}
         if body:
             headers["Content-Length"] = str(len(body))
+        if self._model is not None and method == "POST":
+            path += ("&" if "?" in path else "?") + urlencode({"model": self._model})
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         silence_s = _FIRST_STREAM_SILENCE_S if stream else _FIRST_SILENCE_S
         while True:

@@ -27,7 +27,7 @@ from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
-_AUDIT_PAGE = 10_000
+_AUDIT_PAGE = _LIST_PAGE = 10_000
 _OTHER_FORMATS = re.compile(
     r"\.(7z|arrow|avro|br|bz2|csv|db|duckdb|feather|gz|h5|hdf5|ipc|lz4|mat|np[yz]|ods|orc|parquet"
     r"|pickle|pkl|pq|pth?|rar|safetensors|sqlite|tar|tgz|tsv|[bfi]vecs|xlsx?|xml|xz|zip|zstd?)"
@@ -41,6 +41,13 @@ class Original(NamedTuple):
 
     id: str
     vector: NDArray[np.float32]
+    payload: Any
+
+
+class Listed(NamedTuple):
+    """A record without its vector."""
+
+    id: str
     payload: Any
 
 
@@ -127,6 +134,9 @@ class Cloud:
     for load or the network is sent again, to each URL in turn if `url` has several with commas
     between. So is one that gets no answer in 15 s, or a download in 120 s. That wait then doubles,
     up to `timeout_s`. A write takes effect once.
+
+    With `model`, writes of records, enrolments and searches raise `ConflictError` unless the
+    collection names that embedding model.
     """
 
     def __init__(
@@ -136,13 +146,14 @@ class Cloud:
         *,
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 600.0,
+        model: str | None = None,
     ) -> None:
         url = url or os.environ.get("CELLSYNC_URL")
         key = key or os.environ.get("CELLSYNC_ADMIN_KEY")
         ca = ca or os.environ.get("CELLSYNC_CA")
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
-        self._http = Connection(url, key, ca, timeout_s)
+        self._http = Connection(url, key, ca, timeout_s, model)
 
     @property
     def url(self) -> str:
@@ -226,6 +237,22 @@ class Cloud:
     def record(self, region: str, id: str) -> Original:
         record = self._http.call("GET", _path("regions", region, "records", id))
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
+
+    def records(self, region: str, filter: Mapping[str, Any] | None = None) -> Iterator[Listed]:
+        """The records that match, each once. A loop may delete or patch them as it goes."""
+        path, after = _path("regions", region, "list"), None
+        while True:
+            page = self._http.call("POST", path, filter=filter, after=after, limit=_LIST_PAGE)
+            yield from (Listed(record["id"], record["payload"]) for record in page["records"])
+            if (after := page["next"]) is None:
+                return
+
+    def count(
+        self, region: str, filter: Mapping[str, Any] | None = None, *, by: str | None = None
+    ) -> dict[str, Any]:
+        """The `count` of the records that match, their `groups` by a field, and the `version`."""
+        path = _path("regions", region, "count")
+        return self._http.call_for("count", "POST", path, filter=filter, by=by)
 
     def search(
         self,
@@ -383,18 +410,19 @@ class Cloud:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
         self._http.write("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
-    def export(self, region: str, file: str | os.PathLike[str]) -> None:
+    def export(self, region: str, file: str | os.PathLike[str], *, vectors: bool = True) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made.
 
-        A name that promises another format is refused.
+        Without `vectors` it has only ids and payloads. A name of another format is refused.
         """
         if _OTHER_FORMATS.fullmatch(Path(file).suffix.lower()):
             raise InvalidError(
                 f"{file} would get plain JSON Lines: end the name in .jsonl, or use "
                 "`cellsync export` for Parquet or gzip"
             )
+        path = _path("regions", region, "export") + ("" if vectors else "?vectors=false")
         with _whole_file(file) as out:
-            if not save_stream(self._http.stream(_path("regions", region, "export")), out):
+            if not save_stream(self._http.stream(path), out):
                 raise CloudError("the export broke off")
 
     def bundle(self, region: str, file: str | os.PathLike[str]) -> None:
@@ -498,11 +526,18 @@ class Cloud:
 
     # `read_only`: Off by default, as most keys are made to write. It limits the harm of a leaked
     # key, which is no gain to measure. Turn it on for dashboards and metrics. It has no journal
-    # entry.
-    def create_key(self, name: str | None = None, *, read_only: bool = False) -> str:
-        """Return a new key, which can't be shown again. The audit shows its `name`."""
+    # entry. `reviewer` is the same for review tools. See journal/the-back-office.md.
+    def create_key(
+        self, name: str | None = None, *, read_only: bool = False, reviewer: bool = False
+    ) -> str:
+        """Return a new key, which can't be shown again. The audit shows its `name`.
+
+        A `reviewer` can read, promote, acknowledge and share files, and change nothing else.
+        """
+        if read_only and reviewer:
+            raise InvalidError("a key is either read_only or a reviewer's")
         named = {} if name is None else {"name": name}
-        role = "read_only" if read_only else "admin"
+        role = "read_only" if read_only else "reviewer" if reviewer else "admin"
         return str(self._http.call("POST", "keys", role=role, **named)["key"])
 
     def list_keys(self) -> list[dict[str, Any]]:

@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 import urllib3
 
-from cellsync import Device, InvalidError
+from cellsync import ConflictError, Device, ForbiddenError, InvalidError
 from cellsync.cloud import Cloud
 
 ONE = np.ones((1, 16), np.float32)
@@ -269,3 +269,26 @@ def test_a_read_only_key_looks_up_states_and_the_captures_that_lost(
     (fixed,) = reader.lookup("north", "t/fixed", writes=True)
     writes = [(write.kind, write.payload) for write in fixed.writes or []]
     assert writes[-3:] == [("add", "old"), ("delete", None), ("add", "new")]
+
+
+def test_a_reviewer_lists_counts_and_exports_but_cannot_delete(cloud: Cloud, tmp_path: Path):
+    cloud.upsert("north", ["a", "b", "c"], ONE.repeat(3, 0), [{"n": 1}, {"n": 2}, None])
+    reviewer = Cloud(cloud.url, cloud.create_key("desk", reviewer=True))
+    assert list(reviewer.records("north", {"n": {"gt": 1}})) == [("b", {"n": 2})]
+    assert reviewer.count("north", {"n": 1}, by="n")["groups"] == [{"value": 1, "count": 1}]
+    with pytest.raises(ForbiddenError, match="reviewer"):
+        reviewer.delete("north", "a")
+
+    reviewer.export("north", tmp_path / "north.jsonl", vectors=False)
+    lines = [json.loads(line) for line in (tmp_path / "north.jsonl").read_text().splitlines()]
+    assert {"id": "a", "payload": {"n": 1}} in lines
+    assert run(f"export --region north --no-vectors {tmp_path}/north.parquet").returncode == 0
+    rows = pq.read_table(tmp_path / "north.parquet").sort_by("id").to_pylist()
+    assert rows[1:] == [{"id": "b", "payload": '{"n":2}'}, {"id": "c", "payload": None}]
+
+
+def test_a_client_for_another_model_writes_nothing(cloud: Cloud):
+    cloud.set_collection(16, model="org/e5 é")
+    with pytest.raises(ConflictError, match="org/e5 é"):
+        Cloud(model="minilm").upsert("north", ["a"], ONE)
+    assert Cloud(model="org/e5 é").upsert("north", ["a"], ONE) == 1

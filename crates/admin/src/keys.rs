@@ -2,14 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-/// What a key allows.
+/// What a key allows. A greater role allows all that a lesser one does.
+// Old stores name a role by its position here, so the order is in the discriminants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Every request that changes nothing.
-    ReadOnly,
+    ReadOnly = 0,
     /// Every request.
-    Admin,
+    Admin = 2,
+    /// Reading, promoting and acknowledging captures, and sharing files.
+    Reviewer = 1,
 }
 
 /// Asks for a new key.

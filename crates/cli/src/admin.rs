@@ -5,7 +5,7 @@ use cellsync::Filter;
 use cellsync_cloud::api::{Assignment, Retrained, Role};
 
 use crate::connect::{Connection, ask};
-use crate::console::{note, print, table, waiting};
+use crate::console::{note, print, table, waiting, word};
 
 #[derive(clap::Args)]
 pub struct Reassign {
@@ -105,6 +105,11 @@ enum KeyAction {
         // is no gain to measure. Turn it on for dashboards and metrics. It has no journal entry.
         #[arg(long)]
         read_only: bool,
+        /// Allow reading, promoting and acknowledging captures, and sharing files
+        // Off by default, like `read_only`. Turn it on for a review tool, which then can't enrol,
+        // wipe or delete. See journal/the-back-office.md.
+        #[arg(long, conflicts_with = "read_only")]
+        reviewer: bool,
         /// Who or what is to hold it, for the audit to show
         #[arg(long)]
         name: Option<String>,
@@ -122,14 +127,18 @@ impl Keys {
         match self.action {
             KeyAction::List => {
                 let rows = ask(cloud.keys()).await?.into_iter().map(|key| {
-                    let role = if key.role == Role::Admin { "admin" } else { "read-only" };
+                    let role = word(key.role).replace('_', "-");
                     let current = if key.current { "this one" } else { "" };
-                    [key.id, key.name.unwrap_or_default(), role.into(), current.into()]
+                    [key.id, key.name.unwrap_or_default(), role, current.into()]
                 });
                 print(table(["ID", "NAME", "ROLE", ""], rows))
             }
-            KeyAction::Create { read_only, name } => {
-                let role = if read_only { Role::ReadOnly } else { Role::Admin };
+            KeyAction::Create { read_only, reviewer, name } => {
+                let role = match (read_only, reviewer) {
+                    (true, _) => Role::ReadOnly,
+                    (_, true) => Role::Reviewer,
+                    _ => Role::Admin,
+                };
                 let created = match name {
                     Some(name) => ask(cloud.create_named_key(role, &name)).await?,
                     None => ask(cloud.create_key(role)).await?,

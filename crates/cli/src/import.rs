@@ -40,6 +40,9 @@ pub struct Args {
     /// The region, which is created if need be
     #[arg(long, value_name = "R")]
     region: String,
+    /// The model that made the vectors; the import is refused unless the collection names it
+    #[arg(long, value_name = "NAME")]
+    model: Option<String>,
     /// Replace records that have the same ids; without it the import is refused
     // Off by default, as ids that clash by mistake would replace records. Tablets then download
     // only what changes; that gain was not measured for the flag. Turn it on to load a corrected or
@@ -67,9 +70,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let Args { file, region, overwrite, share_captures, dry_run, input, cloud } = self;
+        let Args { file, region, model, overwrite, share_captures, dry_run, input, cloud } = self;
         let consent = Consent { overwrite, share_captures };
-        let cloud = cloud.client()?;
+        let cloud = model.iter().fold(cloud.client()?, |cloud, model| cloud.for_model(model));
         let steps = async {
             check_name(&region)?;
             let input = waiting("opening", async { block_in_place(|| Input::open(&file, &input)) });

@@ -14,6 +14,7 @@ mod eval;
 mod export;
 mod import;
 mod input;
+mod listing;
 mod records;
 mod recovery;
 mod search;
@@ -51,8 +52,12 @@ enum Command {
     Import(import::Args),
     /// Search a region in the cloud, or a running tablet
     Search(Box<search::Search>),
-    /// Count a running tablet's records, in all or by a field
+    /// Count the records of a region or a running tablet, in all or by a field
     Count(search::Count),
+    /// Print the ids and payloads of a region's records that match a filter
+    List(listing::List),
+    /// Delete records, by their ids or by a filter
+    Delete(listing::Delete),
     /// Replace the payloads of some records
     Patch(records::Patch),
     /// Make a new version with the records of an earlier one
@@ -115,6 +120,8 @@ impl Command {
             Command::Import(args) => run(args.run()),
             Command::Search(args) => run(args.run()),
             Command::Count(args) => run(args.run()),
+            Command::List(args) => run(args.run()),
+            Command::Delete(args) => run(args.run()),
             Command::Patch(args) => run(args.run()),
             Command::Rollback(args) => run(args.run()),
             Command::Captures(args) => run(args.run()),

@@ -223,7 +223,7 @@ impl Conflicts {
     }
 }
 
-fn read_lines<T: DeserializeOwned + 'static>(path: &Path) -> Result<Vec<T>> {
+pub fn read_lines<T: DeserializeOwned + 'static>(path: &Path) -> Result<Vec<T>> {
     JsonValues::open(path)
         .and_then(|file| file.read()?.collect())
         .with_context(|| format!("cannot read {}", path.display()))

@@ -6,13 +6,13 @@ use std::io;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::{CountRequest, Filter, Like, SearchRequest};
-use cellsync_cloud::{Client, ClientError};
+use cellsync_cloud::{Client, ClientError, api};
 use cellsync_index::RawJson;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::connect::{Connection, ask};
-use crate::console::{escape_controls, print, waiting};
+use crate::console::{escape_controls, print, print_json, waiting};
 use crate::process::secret;
 
 const LOCAL_KEY: &str = "CELLSYNC_LOCAL_KEY";
@@ -94,32 +94,39 @@ impl Search {
 #[derive(clap::Args)]
 #[command(after_help = "It prints the answer of the HTTP API, as JSON.")]
 pub struct Count {
-    /// The tablet that `cellsync device` serves here; its key is CELLSYNC_LOCAL_KEY
+    /// Count in the tablet that `cellsync device` serves here; its key is CELLSYNC_LOCAL_KEY
     #[arg(long, value_name = "URL")]
-    device: String,
+    device: Option<String>,
     /// Which records to count, such as '{"kind": "photo"}' [default: all]
     #[arg(long, value_name = "JSON", value_parser = from_json::<Filter>)]
     filter: Option<Filter>,
     /// Also count each value of this field
     #[arg(long, value_name = "FIELD")]
     by: Option<String>,
-    /// Count only this region
-    #[arg(long, value_name = "R")]
+    /// The region [default: all of a tablet's]
+    #[arg(long, value_name = "R", required_unless_present = "device")]
     region: Option<String>,
     /// Count only the tablet's own captures
-    #[arg(long)]
+    #[arg(long, requires = "device")]
     own_captures: bool,
+    #[command(flatten)]
+    cloud: Connection,
 }
 
 impl Count {
     pub async fn run(self) -> Result<()> {
+        let Some(device) = &self.device else {
+            let region = self.region.expect("it is required without a device");
+            let asked = api::Count { filter: self.filter, by: self.by };
+            return print_json(&ask(self.cloud.client()?.count(&region, &asked)).await?);
+        };
         let request = CountRequest {
             filter: self.filter.map(Cow::Owned),
             by: self.by.map(Cow::from),
             region: self.region.map(Cow::from),
             own_captures: self.own_captures,
         };
-        ask_device(&self.device, "count", &request).await?.print()
+        ask_device(device, "count", &request).await?.print()
     }
 }
 

@@ -21,6 +21,7 @@ mod draft;
 mod epochs;
 mod import;
 mod jump;
+mod listing;
 mod merged_packs;
 mod metadata;
 mod old_snapshot;

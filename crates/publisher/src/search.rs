@@ -100,9 +100,7 @@ impl Publication {
         plan: &Arc<Plan<'static>>,
         region: &Arc<str>,
     ) -> Result<(u64, HitPage)> {
-        let anchors =
-            &RegionMetadata::load(&self.shared.space, &self.blobs, &snapshot).await?.anchors;
-        let store = StoredRegion { publication: self, snapshot: &snapshot, region, anchors };
+        let store = self.stored(&snapshot, region).await?;
         let mut survey = Survey::default();
         if plan.needs_survey() {
             let plan = plan.clone();
@@ -123,10 +121,17 @@ impl Publication {
         round: &Round,
         region: &Arc<str>,
     ) -> Result<(u64, Vec<Candidate>)> {
-        let anchors =
-            &RegionMetadata::load(&self.shared.space, &self.blobs, snapshot).await?.anchors;
-        let store = StoredRegion { publication: self, snapshot, region, anchors };
+        let store = self.stored(snapshot, region).await?;
         Ok((snapshot.manifest.version, store.best_of(plan, round, &Arc::default()).await?))
+    }
+
+    pub(super) async fn stored<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        region: &'a Arc<str>,
+    ) -> Result<StoredRegion<'a>> {
+        let metadata = RegionMetadata::load(&self.shared.space, &self.blobs, snapshot).await?;
+        Ok(StoredRegion { publication: self, snapshot, region, anchors: metadata.anchors.clone() })
     }
 }
 
@@ -142,11 +147,11 @@ fn search_replica(
 }
 
 /// One version of a region, as the store has it.
-struct StoredRegion<'a> {
+pub(super) struct StoredRegion<'a> {
     publication: &'a Publication,
     snapshot: &'a Snapshot,
     region: &'a Arc<str>,
-    anchors: &'a Anchors,
+    anchors: Anchors,
 }
 
 impl StoredRegion<'_> {
@@ -167,7 +172,7 @@ impl StoredRegion<'_> {
     }
 
     /// Reads every record. It does `work` on several stretches at once, and `gather`s each outcome.
-    async fn pass<T: Send + 'static>(
+    pub(super) async fn pass<T: Send + 'static>(
         &self,
         work: impl Fn(Stretch<'_>) -> T + Clone + Send + Sync + 'static,
         mut gather: impl FnMut(T),

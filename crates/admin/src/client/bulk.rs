@@ -81,9 +81,16 @@ impl Client {
 
     /// Writes every record of a region as it was given, as JSON Lines.
     pub async fn export(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
-        let response =
-            self.send(Method::GET, &region_path(region, "/export"), Bytes::new()).await?;
-        save(response, out, &mut 0).await
+        self.download(&region_path(region, "/export"), out).await
+    }
+
+    /// The same, with only each record's id and payload.
+    pub async fn export_payloads(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
+        self.download(&region_path(region, "/export?vectors=false"), out).await
+    }
+
+    async fn download(&self, path: &str, out: &mut (dyn Write + Send)) -> Result<()> {
+        save(self.send(Method::GET, path, Bytes::new()).await?, out, &mut 0).await
     }
 }
 

@@ -47,6 +47,7 @@ pub struct Client {
     urls: Arc<[Url]>,
     turn: Arc<AtomicUsize>,
     key: Key,
+    model: Option<Arc<str>>,
 }
 
 /// Why a request failed.
@@ -109,7 +110,13 @@ impl Client {
         let http = http_client(ca_pem).and_then(build).map_err(|error| {
             ClientError::Setup(format!("cannot use the certificate authority: {error}"))
         })?;
-        Ok(Client { http, urls, turn: Arc::default(), key })
+        Ok(Client { http, urls, turn: Arc::default(), key, model: None })
+    }
+
+    /// A client whose writes of records, enrolments and searches are refused with 409, unless the
+    /// collection names this embedding model.
+    pub fn for_model(self, model: &str) -> Client {
+        Client { model: Some(model.into()), ..self }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -138,11 +145,14 @@ impl Client {
         }
         let (attempts, silences) = (AtomicUsize::new(0), &AtomicU32::new(0));
         let (turn, body) = (AtomicUsize::new(0), &body);
+        let joint = if path.contains('?') { '&' } else { '?' };
+        let model = self.model.as_ref().filter(|_| method == Method::POST);
+        let model = model.map(|name| format!("{joint}model={}", escape(name))).unwrap_or_default();
         let send = |attempt: usize| {
             turn.store(self.turn.load(Relaxed), Relaxed);
             let base = &self.urls[turn.load(Relaxed) % self.urls.len()];
             let base = base.as_str().trim_end_matches('/');
-            let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
+            let request = self.http.request(method.clone(), format!("{base}/v1/{path}{model}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1").header(ORDERS_HEADER, "1");

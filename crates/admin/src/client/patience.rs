@@ -9,8 +9,10 @@ use tokio::time::sleep;
 
 use super::{Client, TIMEOUT, last_segment};
 
-const LONG_ROUTES: [&str; 8] =
-    ["import", "bundle", "export", "search", "lookup", "retrain", "restore", "verify"];
+const LONG_ROUTES: [&str; 10] = [
+    "import", "bundle", "export", "search", "list", "count", "lookup", "retrain", "restore",
+    "verify",
+];
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long a node may take over a check.
 const FIRST_SILENCE: Duration = Duration::from_secs(5);

@@ -74,6 +74,16 @@ impl Client {
         self.post(&region_path(region, "/promote"), asked).await
     }
 
+    /// A page of a region's records that match a filter.
+    pub async fn list(&self, region: &str, asked: &List) -> Result<Listed> {
+        self.post(&region_path(region, "/list"), asked).await
+    }
+
+    /// How many of a region's records match a filter.
+    pub async fn count(&self, region: &str, asked: &Count) -> Result<Counts> {
+        self.post(&region_path(region, "/count"), asked).await
+    }
+
     /// What has become of some ids.
     pub async fn lookup(&self, region: &str, asked: &Lookup) -> Result<LookedUp> {
         self.post(&region_path(region, "/captures/lookup"), asked).await

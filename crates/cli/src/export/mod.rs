@@ -33,6 +33,11 @@ pub struct Args {
     /// The cursor that an earlier export of the feed printed [default: the start]
     #[arg(long, value_name = "CURSOR", requires = "captures", conflicts_with = "device")]
     after: Option<String>,
+    /// Write only the ids and payloads of the region's records, as for embedding them again
+    // Off by default, as an export is usually imported again. It leaves out 1.5 KB of each record
+    // of 384 dimensions. Turn it on for a change of model. See journal/the-back-office.md.
+    #[arg(long, conflicts_with_all = ["device", "captures"])]
+    no_vectors: bool,
     /// The file to write: Parquet if its name ends in .parquet, and else JSON Lines
     out: PathBuf,
     #[command(flatten)]
@@ -41,14 +46,14 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let Args { region, device, captures, after, out, cloud } = self;
+        let Args { region, device, captures, after, no_vectors, out, cloud } = self;
         if let Some(dir) = device {
             return export_tablet(dir, &out).await;
         }
         let (cloud, region) = (cloud.client()?, region.expect("a source is required"));
         match captures {
             true => interruptible(export_feed(&cloud, &region, after, &out)).await,
-            false => interruptible(export_records(&cloud, &region, &out)).await,
+            false => interruptible(export_records(&cloud, &region, no_vectors, &out)).await,
         }
     }
 }
@@ -59,9 +64,13 @@ fn create(out: &Path, columns: Columns) -> Result<(Output, OutputFormat)> {
         .with_context(|| format!("cannot write {}", out.display()))
 }
 
-async fn export_records(cloud: &Client, region: &str, out: &Path) -> Result<()> {
-    let (mut file, format) = create(out, Columns::Records)?;
-    cloud.export(region, &mut Downloading::to(&mut file)).await?;
+async fn export_records(cloud: &Client, region: &str, no_vectors: bool, out: &Path) -> Result<()> {
+    let columns = if no_vectors { Columns::Payloads } else { Columns::Records };
+    let (mut file, format) = create(out, columns)?;
+    match no_vectors {
+        true => cloud.export_payloads(region, &mut Downloading::to(&mut file)).await?,
+        false => cloud.export(region, &mut Downloading::to(&mut file)).await?,
+    }
     note(format_args!("wrote {} bytes to {}, as {format}", file.finish()?, out.display()));
     Ok(())
 }

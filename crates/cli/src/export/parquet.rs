@@ -8,10 +8,10 @@ use arrow_array::builder::{Float32Builder, ListBuilder};
 use arrow_array::{ArrayRef, RecordBatch, StringArray, TimestampMillisecondArray};
 use arrow_schema::extension::Json;
 use arrow_schema::{Field, Schema};
-use cellsync_cloud::api::Capture;
+use cellsync_cloud::api::{Capture, ListedRecord};
 use cellsync_host::WholeFile;
 use cellsync_protocol::exported_payload;
-use cellsync_server::parse_row;
+use cellsync_server::{Vector, parse_row};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::metadata::KeyValue;
@@ -27,6 +27,8 @@ const ROW_GROUP_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Columns {
+    /// `id` and `payload`.
+    Payloads,
     /// `id`, `vector` and `payload`.
     Records,
     /// Those, `time` and `order`.
@@ -78,7 +80,13 @@ impl ParquetFile {
     /// Makes rows of the lines before the byte `end`.
     fn write_unparsed(&mut self, end: usize) -> Result<()> {
         let lines = Vec::from_iter(str::from_utf8(&self.unparsed[..end])?.lines());
-        let rows = lines.par_iter().map(|line| parse_row(line.as_bytes()));
+        let columns = self.columns;
+        let rows = lines.par_iter().map(|line| match columns {
+            Columns::Payloads => parse_row(line.as_bytes()).map(|ListedRecord { id, payload }| {
+                Capture { id, vector: Vector(Vec::new()), payload, time: None, order: None }
+            }),
+            Columns::Records | Columns::Feed => parse_row(line.as_bytes()),
+        });
         let rows = rows.collect::<Result<Vec<_>, _>>().context("a line is not a record")?;
         self.unparsed.drain(..end);
         self.write_rows(&rows)
@@ -120,6 +128,10 @@ fn batch(rows: &[Capture], columns: Columns) -> Result<RecordBatch> {
         field("vector", &arrays[1]).with_nullable(false),
         field("payload", &arrays[2]).with_extension_type(Json::default()),
     ];
+    if columns == Columns::Payloads {
+        arrays.remove(1);
+        fields.remove(1);
+    }
     if columns == Columns::Feed {
         let times = rows.iter().map(|row| row.time.map(|time| time.timestamp_millis()));
         arrays.push(Arc::new(TimestampMillisecondArray::from_iter(times).with_timezone("UTC")));

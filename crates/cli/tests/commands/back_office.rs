@@ -197,3 +197,30 @@ fn a_lookup_takes_ten_thousand_of_the_longest_ids_and_no_more() {
     );
     assert_eq!(site.run("lookup --region north --file ids.jsonl").lines().count(), 10_001);
 }
+
+#[test]
+fn a_manual_is_counted_listed_and_withdrawn_by_one_command() {
+    let site = Site::with_cloud();
+    let row = |(n, vector)| {
+        let manual = if n < 10_050 { "old" } else { "new" };
+        json!({"id": format!("p{n}"), "vector": vector, "payload": {"manual": manual}}).to_string()
+    };
+    site.write("rows.jsonl", Vec::from_iter((0..).zip(vectors(10_060, 1)).map(row)).join("\n"));
+    site.run("collection --model mini");
+    site.refuses("import --region north --model e5 rows.jsonl", &["e5", "mini"]);
+    site.run("import --region north --model mini rows.jsonl");
+    let count = || json_lines(&site.run("count --region north"))[0]["count"].take();
+
+    let withdraw = r#"delete --region north --filter {"manual":"old"}"#;
+    site.refuses(withdraw, &["10050", "--yes"]);
+    site.refuses("delete --region north --filter {} --yes", &["every record"]);
+    assert_eq!(count(), 10_060);
+    assert!(site.run(&format!("{withdraw} --yes")).contains("deleted 10050"));
+    assert!(site.run("delete --region north p10050 p10050 typo --yes").contains("deleted 1 "));
+
+    let listed = site.run("list --region north");
+    assert_eq!(json_lines(&listed).len(), 9);
+    site.write("rest.jsonl", listed);
+    site.run("delete --region north --file rest.jsonl --yes");
+    assert_eq!(count(), 0);
+}

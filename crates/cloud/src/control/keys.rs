@@ -14,7 +14,13 @@ const MAX_NAME_CHARS: usize = 64;
 impl Control {
     /// What the key with this hash allows, on a node that was started with `startup_key`.
     pub fn role(&self, hash: Digest, startup_key: Digest) -> Option<Role> {
-        self.keys.get(&hash).copied().unwrap_or((hash == startup_key).then_some(Role::Admin))
+        let startup_role = (hash == startup_key).then_some(Role::Admin);
+        match self.keys.get(&hash).copied().unwrap_or(startup_role)? {
+            Role::ReadOnly if self.key_names.contains_key(&reviewer_mark(hash)) => {
+                Some(Role::Reviewer)
+            }
+            role => Some(role),
+        }
     }
 
     /// The name that a key was given. It keeps it when it is revoked.
@@ -47,7 +53,13 @@ impl Control {
         if self.keys.contains_key(&hash) {
             return Ok(Vec::new());
         }
-        let mut edits = vec![Edit::Key(hash, Some(asked.role))];
+        let mut edits = match asked.role {
+            Role::Reviewer => vec![
+                Edit::Key(hash, Some(Role::ReadOnly)),
+                Edit::KeyName(reviewer_mark(hash), String::new()),
+            ],
+            role => vec![Edit::Key(hash, Some(role))],
+        };
         if let Some(name) = &asked.name {
             check_key_name(name)?;
             if !self.keys_named(name).is_empty() {
@@ -72,6 +84,12 @@ impl Control {
         let names = lost.key_names.iter().filter(|(id, _)| !self.key_names.contains_key(*id));
         keys.chain(names.map(|(&id, name)| Edit::KeyName(id, name.clone()))).collect()
     }
+}
+
+/// A reviewer's key is stored as a read-only one, and an empty name for this id. So a node of 0.4.0
+/// lets it only read, and checkpoints and restores keep the mark. See journal/the-back-office.md.
+fn reviewer_mark(hash: Digest) -> KeyId {
+    KeyId::of_hash(Digest::of_value(&("reviewer", hash)))
 }
 
 fn check_key_name(name: &str) -> Result<()> {

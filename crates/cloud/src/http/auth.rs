@@ -41,6 +41,11 @@ pub(super) enum Need {
 }
 
 impl Need {
+    /// Whether it asks for a key that can change something.
+    pub fn is_for_writers(self) -> bool {
+        matches!(self, Need::Role(role) if role > Role::ReadOnly)
+    }
+
     /// How many requests one such caller may have under way.
     pub fn most_requests(self) -> usize {
         if matches!(self, Need::Token) { MAX_DEVICE_REQUESTS } else { MAX_KEY_REQUESTS }
@@ -151,6 +156,9 @@ impl Access {
             Need::Peer => check_peer(headers).map(|()| Default::default())?,
             Need::Role(needed) => match tip.state.role(key_hash(headers)?, cloud.startup_key) {
                 Some(role) if role >= needed => (String::new(), key_id(headers)),
+                Some(Role::Reviewer) => {
+                    return Err(ApiError::forbidden("a reviewer's key can't do this"));
+                }
                 Some(_) => return Err(ApiError::forbidden("this key is read-only")),
                 None => return Err(ApiError::unauthorized("the key is wrong or revoked")),
             },
@@ -185,8 +193,11 @@ pub(super) async fn guard(
         Ok(admitted) => admitted,
         Err(error) => return refuse(request, error).await,
     };
+    if let Err(error) = super::model::check(access.control(), request.uri()) {
+        return refuse(request, error).await;
+    }
     let caller = access.caller(&cloud, request.headers()).filter(|_| !matches!(need, Need::Peer));
-    let may_write = matches!(need, Need::Role(Role::Admin)) && !request.method().is_safe();
+    let may_write = need.is_for_writers() && !request.method().is_safe();
     let is_recovery = may_write && is_recovery(&request);
     let caller = if is_recovery { caller.map(Caller::recovering) } else { caller };
     // A read goes on either way, but where it publishes depends on the outcome.

@@ -109,7 +109,7 @@ pub(super) async fn take_in(
     };
     // Boxed, so that a held poll carries no room for it.
     let body = Box::pin(read).await?;
-    if matches!(need, Need::Role(Role::Admin)) && reservation.is_some() {
+    if need.is_for_writers() && reservation.is_some() {
         let unpacked = unpacked_bytes(parts.uri.path(), &body);
         if unpacked > body.len() {
             drop(reservation);
@@ -140,7 +140,7 @@ fn has_token(headers: &HeaderMap) -> bool {
 fn body_terms(need: Need, path: &str) -> (usize, String) {
     let region = path.strip_prefix("/v1/regions/").and_then(|rest| rest.split('/').next());
     match need {
-        Need::Role(Role::Admin) => (
+        Need::Role(Role::Admin | Role::Reviewer) => (
             if path.ends_with("/parts") { ImportPart::MAX_BYTES } else { MAX_BODY_BYTES },
             region.unwrap_or_default().into(),
         ),

@@ -17,7 +17,7 @@ use axum::http::StatusCode;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use cellsync_admin::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC, Role};
+use cellsync_admin::{IDEMPOTENCY_KEY, PREFER, RESPOND_ASYNC};
 use cellsync_protocol::Digest;
 use cellsync_server::{ApiError, Json, read_body};
 use cellsync_store::context::stopped;
@@ -59,11 +59,11 @@ pub(super) struct JobId(pub Digest);
 
 /// Starts the request's job or joins it, and waits for as long as the client prefers.
 pub(super) async fn run_as_job(
-    State((cloud, jobs)): State<(Arc<Cloud>, Jobs)>,
+    State((cloud, need, jobs)): State<(Arc<Cloud>, Need, Jobs)>,
     request: Request,
     next: Next,
 ) -> Answer<Response> {
-    if let Err(error) = Access::fresh(&cloud, Need::Role(Role::Admin), request.headers()).await {
+    if let Err(error) = Access::fresh(&cloud, need, request.headers()).await {
         return Ok(refuse(request, error).await);
     }
     let (mut parts, body) = request.into_parts();

@@ -14,7 +14,9 @@ mod intake;
 mod jobs;
 mod keys;
 mod leaving;
+mod listing;
 mod lookup;
+mod model;
 mod operate;
 mod page;
 mod regions;
@@ -167,7 +169,7 @@ fn request_id(cloud: &Cloud, headers: &HeaderMap, uri: &Uri, body: &[u8]) -> Dig
 
 /// Whether a POST to this path only reads.
 fn is_query(path: &str) -> bool {
-    path.ends_with("/search") || path.ends_with("/captures/lookup")
+    ["/search", "/list", "/count", "/captures/lookup"].iter().any(|end| path.ends_with(end))
 }
 
 /// The checked `limit` of a request for a page.

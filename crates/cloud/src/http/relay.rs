@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::Response;
 use bytes::Bytes;
-use cellsync_admin::{Action, IDEMPOTENCY_KEY, Role};
+use cellsync_admin::{Action, IDEMPOTENCY_KEY};
 use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, Token, routes};
 use cellsync_server::{ApiError, ErrorBody, MAX_BODY_BYTES, bearer, read_body};
@@ -38,7 +38,7 @@ pub(super) async fn relay(
     let limit = if matches!(need, Need::Token) { MAX_SYNC_BYTES } else { MAX_BODY_BYTES };
     let (mut parts, body) = request.into_parts();
     let body = read_body(body, limit).await?;
-    let writes = matches!(need, Need::Role(Role::Admin));
+    let writes = need.is_for_writers();
     if writes {
         name_request(&cloud, &mut parts);
     }

@@ -14,7 +14,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_admin::{
-    BUNDLE_TYPE, CHECKED_END_HEADER, EXPORT_TYPE, LAYOUT_HEADER, Record, VERSION_HEADER, stream_end,
+    BUNDLE_TYPE, CHECKED_END_HEADER, EXPORT_TYPE, LAYOUT_HEADER, ListedRecord, Record,
+    VERSION_HEADER, stream_end,
 };
 use cellsync_protocol::{Digest, exported_payload};
 use cellsync_publisher::{Published, replica_error};
@@ -40,10 +41,16 @@ const MAX_STREAMS_OF_KEY: usize = 16;
 const SPARE_STREAMS: usize = 8;
 const CHUNK_BYTES: usize = 64 << 10;
 
+#[derive(Deserialize)]
+pub(super) struct Columns {
+    vectors: Option<bool>,
+}
+
 pub(super) async fn export(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     RegionName(region): RegionName,
+    Query(Columns { vectors }): Query<Columns>,
     headers: HeaderMap,
 ) -> Answer<Response> {
     let lines = match existing(&cloud, access.control(), &region)? {
@@ -53,7 +60,7 @@ pub(super) async fn export(
             let host = cloud.context.host.clone();
             let lines = move |records| {
                 let host = host.clone();
-                async move { host.offload(|| json_lines(records)).await }
+                async move { host.offload(move || json_lines(records, vectors.unwrap_or(true))).await }
             };
             served.publication.clone().export_covering(version).and_then(lines).boxed()
         }
@@ -61,12 +68,19 @@ pub(super) async fn export(
     Ok(([(CONTENT_TYPE, EXPORT_TYPE)], send(&cloud, &headers, lines)?).into_response())
 }
 
-fn json_lines(records: Vec<RawRecord>) -> Result<Bytes> {
+fn json_lines(records: Vec<RawRecord>, has_vectors: bool) -> Result<Bytes> {
     let mut lines = Vec::new();
     for record in records {
         let mut record = Record::from(record);
         record.payload.0 = exported_payload(&record.payload.0);
-        serde_json::to_writer(&mut lines, &record)
+        let written = match has_vectors {
+            true => serde_json::to_writer(&mut lines, &record),
+            false => {
+                let Record { id, payload, .. } = record;
+                serde_json::to_writer(&mut lines, &ListedRecord { id, payload })
+            }
+        };
+        written
             .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
         lines.push(b'\n');
     }

@@ -12,6 +12,7 @@ mod fleet_metrics;
 mod gone_back;
 mod jobs;
 mod keys;
+mod listing;
 mod lookups;
 mod lost_parts;
 mod old_tablets;

@@ -51,6 +51,8 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
     Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await;
     let reader = node.with_key(reader["key"].as_str().unwrap());
+    let reviewer = node.ok("POST /v1/keys", json!({"role": "reviewer"})).await;
+    let reviewer = node.with_key(reviewer["key"].as_str().unwrap());
     let spare_key = node.ok("POST /v1/keys", json!({"role": "admin"})).await;
     let mut part = ImportPart::new();
     part.push("imported", "", &vector("imported"));
@@ -86,9 +88,10 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             }
             let security = operation.get("security").unwrap_or(&document["security"]);
             let statuses = match security[0]["key"][0].as_str() {
-                Some("admin") => [401, 403, 200],
-                Some(_) => [401, 200, 200],
-                None => [200; 3],
+                Some("admin") => [401, 403, 403, 200],
+                Some("reviewer") => [401, 403, 200, 200],
+                Some(_) => [401, 200, 200, 200],
+                None => [200; 4],
             };
             if path.starts_with("/v1/") {
                 let misspelt = node.send_bytes(&format!("{line}?limt=1"), body.clone()).await;
@@ -98,7 +101,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
                 assert_eq!(node.send_bytes(&line, ()).await.status(), 400, "{line} with no body");
             }
             for (asker, status) in
-                [&node.with_key("wrong"), &reader, &node].into_iter().zip(statuses)
+                [&node.with_key("wrong"), &reader, &reviewer, &node].into_iter().zip(statuses)
             {
                 let answer = asker.send_bytes(&line, body.clone()).await;
                 assert_eq!(answer.status(), status, "{line}: {:?}", answer.body());

@@ -14,6 +14,6 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
         ("/v1/regions/{region}/import/preview", serve.long(preview)),
         ("/v1/regions/{region}/rollback", serve.long(serve.once(post(bulk::rollback)))),
         ("/v1/regions/{region}/bundle?version&offset", serve.here(READ, get(streams::bundle))),
-        ("/v1/regions/{region}/export", serve.here(READ, get(streams::export))),
+        ("/v1/regions/{region}/export?vectors", serve.here(READ, get(streams::export))),
     ]
 }

@@ -8,7 +8,7 @@ mod sync;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
@@ -20,6 +20,7 @@ use url::Url;
 use super::auth::{self, Need};
 use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
+use super::model::MODEL;
 use super::replies::{self, ReplyRoom};
 use super::{Answer, RegionName, is_query, refuse, relay};
 use crate::admission::Budget;
@@ -30,6 +31,7 @@ type Route = MethodRouter<Arc<Cloud>>;
 type Table = Vec<(&'static str, Route)>;
 
 const READ: Need = Need::Role(Role::ReadOnly);
+const REVIEW: Need = Need::Role(Role::Reviewer);
 const ADMIN: Need = Need::Role(Role::Admin);
 
 pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
@@ -54,9 +56,19 @@ async fn take_in_with_key(
     request: Request,
     next: Next,
 ) -> Answer<Response> {
-    let is_query = request.method() == Method::POST && is_query(request.uri().path());
-    let need = if request.method().is_safe() || is_query { READ } else { ADMIN };
+    let path = request.extensions().get().map_or("", MatchedPath::as_str);
+    let need = match *request.method() {
+        Method::POST if is_query(path) => READ,
+        Method::POST if is_review(path) => REVIEW,
+        ref method if method.is_safe() => READ,
+        _ => ADMIN,
+    };
     intake::take_in(State((intake, need)), request, next).await
+}
+
+/// Whether a reviewer may POST to this route.
+fn is_review(path: &str) -> bool {
+    ["/promote", "/captures/ack", "/share"].iter().any(|end| path.ends_with(end))
 }
 
 /// HTTP clients resolve the dot segments of a path, in which an id may have any. So a request that
@@ -75,7 +87,12 @@ async fn relay_unchanged(
 }
 
 async fn check_query(State(known): State<&str>, request: Request, next: Next) -> Response {
-    match cellsync_server::check_query(request.uri(), known) {
+    let known = match (request.method(), known) {
+        (&Method::POST, "") => MODEL.into(),
+        (&Method::POST, _) => format!("{known}&{MODEL}"),
+        _ => known.into(),
+    };
+    match cellsync_server::check_query(request.uri(), &known) {
         Ok(()) => next.run(request).await,
         Err(error) => refuse(request, error).await,
     }
@@ -123,7 +140,12 @@ impl RouteBuilder<'_> {
 
     /// A command that may take longer than a balancer lets a connection be idle.
     fn long(&self, route: Route) -> Route {
-        route.route_layer(from_fn_with_state((self.0.clone(), Jobs::default()), jobs::run_as_job))
+        self.long_for(ADMIN, route)
+    }
+
+    fn long_for(&self, need: Need, route: Route) -> Route {
+        let state = (self.0.clone(), need, Jobs::default());
+        route.route_layer(from_fn_with_state(state, jobs::run_as_job))
     }
 
     /// A long command that concerns the whole cloud.

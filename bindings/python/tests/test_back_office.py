@@ -271,7 +271,7 @@ def test_a_read_only_key_looks_up_states_and_the_captures_that_lost(
     assert writes[-3:] == [("add", "old"), ("delete", None), ("add", "new")]
 
 
-def test_a_reviewer_lists_counts_and_exports_but_cannot_delete(cloud: Cloud, tmp_path: Path):
+def test_a_reviewer_lists_and_exports_but_cannot_delete(cloud: Cloud, tmp_path: Path) -> None:
     cloud.upsert("north", ["a", "b", "c"], ONE.repeat(3, 0), [{"n": 1}, {"n": 2}, None])
     reviewer = Cloud(cloud.url, cloud.create_key("desk", reviewer=True))
     assert list(reviewer.records("north", {"n": {"gt": 1}})) == [("b", {"n": 2})]
@@ -287,7 +287,7 @@ def test_a_reviewer_lists_counts_and_exports_but_cannot_delete(cloud: Cloud, tmp
     assert rows[1:] == [{"id": "b", "payload": '{"n":2}'}, {"id": "c", "payload": None}]
 
 
-def test_a_client_for_another_model_writes_nothing(cloud: Cloud):
+def test_a_client_for_another_model_writes_nothing(cloud: Cloud) -> None:
     cloud.set_collection(16, model="org/e5 é")
     with pytest.raises(ConflictError, match="org/e5 é"):
         Cloud(model="minilm").upsert("north", ["a"], ONE)

@@ -209,7 +209,7 @@ fn a_manual_is_counted_listed_and_withdrawn_by_one_command() {
     site.run("collection --model mini");
     site.refuses("import --region north --model e5 rows.jsonl", &["e5", "mini"]);
     site.run("import --region north --model mini rows.jsonl");
-    let count = || json_lines(&site.run("count --region north"))[0]["count"].take();
+    let count = || site.run("count --region north").parse::<Value>().unwrap()["count"].take();
 
     let withdraw = r#"delete --region north --filter {"manual":"old"}"#;
     site.refuses(withdraw, &["10050", "--yes"]);

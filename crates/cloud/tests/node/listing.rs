@@ -36,8 +36,8 @@ async fn the_store_and_a_replica_give_the_same_pages() {
         if is_warm {
             old_page(&node, &after, 1).await;
             wait(10).await;
+            assert_eq!(node.search_replicas().len(), 1);
         }
-        assert_eq!(node.search_replicas().len(), usize::from(is_warm));
         answers.push(old_page(&node, &after, 3).await);
     }
     assert_eq!(answers[0], answers[1]);

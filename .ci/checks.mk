@@ -6,8 +6,8 @@ SHELL := bash
 # Or cargo's build scripts would take make's flags for their own.
 unexport MAKEFLAGS MFLAGS
 
-CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python faults install kotlin swift demo
-SET_UP := packages debug-build release-build python-install earlier-build ceph-install kotlin-install swift-install
+CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python faults install packaging kotlin swift demo
+SET_UP := packages debug-build release-build python-install tablet-wheel earlier-build ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
@@ -35,7 +35,7 @@ packages:
 	apt-get -qq update
 	apt-get -qq install -y bubblewrap chromium curl debootstrap e2fsprogs faketime gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
 	    haproxy iproute2 libjna-java libxxhash0 nginx openssl qemu-user strace
-	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64
+	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64 jq systemd umoci
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.
 lint:
@@ -135,6 +135,17 @@ faults: python-install packages c earlier-build
 install: python-install packages
 	$(begin)
 	tools/test-install.sh
+
+# After the installs, whose builds it uses.
+packaging: install tablet-wheel
+	$(begin)
+	packaging/build.sh wheel deb image
+	packaging/test.sh
+
+tablet-wheel: packages
+	$(begin)
+	rm -rf dist
+	nice packaging/build.sh tablet-wheel
 
 demo: release-build
 	$(begin)

@@ -2,12 +2,14 @@
 //!
 //! A folder answers in microseconds, which hides every call that a node makes after another. It also
 //! spares a node the signing and the HTTP of its S3 client. This server has the calls that a node
-//! makes, under any bucket's name. It checks no signature, so it listens only on loopback.
+//! makes, under any bucket's name. It checks no signature, so it listens on loopback unless told otherwise.
 //!
 //! A load tells it its [`Captures`]. It then [drops their bytes](contents), and can [look for them](logs).
 
 mod contents;
+mod gateway;
 mod logs;
+pub mod trial;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,7 +17,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -24,11 +26,12 @@ use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::harness::{Endpoint, own_cpu_time};
 use crate::load::Captures;
 use contents::Contents;
 pub use logs::Logged;
@@ -40,9 +43,13 @@ const LIST_PAGE: usize = 1000;
 #[derive(Clone, Debug, clap::Args)]
 #[group(skip)]
 pub struct Plan {
-    /// A loopback address, which nodes get as AWS_ENDPOINT
+    /// What nodes get as AWS_ENDPOINT. Whoever can reach it can read and change every object
     #[arg(long, default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
+    /// Keep nothing, and pass calls on to these stand-ins, less a load's captures. All gateways need the same order
+    #[arg(long, value_name = "URL", value_delimiter = ',', value_parser = Endpoint::resolve)]
+    #[arg(conflicts_with_all = ["get_ms", "put_ms"])]
+    gateway_to: Vec<Endpoint>,
     /// Milliseconds that a read takes
     #[arg(long, default_value_t = 20)]
     get_ms: u16,
@@ -51,10 +58,22 @@ pub struct Plan {
     put_ms: u16,
 }
 
+/// A load's captures, once it has taught them.
+type Lesson = Arc<OnceLock<Captures>>;
+
+/// What a stand-in's process has used.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu: Duration,
+    pub heap_bytes: u64,
+}
+
 struct Buckets {
     /// By `BUCKET/KEY`.
     objects: RwLock<BTreeMap<String, Object>>,
-    captures: OnceLock<Captures>,
+    captures: Lesson,
+    /// Each part of a load asks for the same walk, which takes minutes.
+    walked: Mutex<BTreeMap<String, Bytes>>,
     read_time: Duration,
     write_time: Duration,
 }
@@ -69,60 +88,80 @@ struct Object {
 
 /// Serves until the process is ended.
 pub fn serve(plan: &Plan) -> Result<()> {
-    ensure!(plan.listen.ip().is_loopback(), "it lets anyone in, so --listen must be on loopback");
+    if !plan.listen.ip().is_loopback() {
+        eprintln!("warning: whoever can reach {} can read and change every object", plan.listen);
+    }
     tokio::runtime::Runtime::new()?.block_on(async {
         let listener = tokio::net::TcpListener::bind(plan.listen).await;
         let listener = listener.with_context(|| format!("can't listen on {}", plan.listen))?;
         let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
-        Ok(axum::serve(listener, router(plan)).await?)
+        Ok(axum::serve(listener, router(plan)?).await?)
     })
 }
 
-fn router(plan: &Plan) -> Router {
+fn router(plan: &Plan) -> Result<Router> {
+    let captures = Lesson::default();
+    let calls_of_s3 = match plan.gateway_to.is_empty() {
+        true => keeper(plan, captures.clone()),
+        false => gateway::router(plan.gateway_to.clone(), captures.clone())?,
+    };
+    let usage = async || {
+        Json(Usage { cpu: own_cpu_time(), heap_bytes: cellsync_host::heap_bytes().unwrap_or(0) })
+    };
+    Ok(calls_of_s3
+        .route("/healthz", get(()))
+        .route("/-/usage", get(usage))
+        .route("/-/captures/{dim}", put(learn_captures).with_state(captures))
+        .layer(DefaultBodyLimit::disable()))
+}
+
+fn keeper(plan: &Plan, captures: Lesson) -> Router {
     let [read_time, write_time] =
         [plan.get_ms, plan.put_ms].map(u64::from).map(Duration::from_millis);
+    let (objects, walked) = Default::default();
     Router::new()
-        .route("/healthz", get(()))
-        .route("/-/captures/{dim}", put(learn_captures))
         .route("/-/logs/{bucket}", get(walk_logs))
         .route("/{bucket}", get(list).post(delete_many))
         .route("/{bucket}/{*key}", get(read).put(write).delete(delete))
-        .layer(DefaultBodyLimit::disable())
-        .with_state(Arc::new(Buckets {
-            objects: RwLock::default(),
-            captures: OnceLock::new(),
-            read_time,
-            write_time,
-        }))
+        .with_state(Arc::new(Buckets { objects, captures, walked, read_time, write_time }))
 }
 
-/// Takes a load's [`Captures::pool`], once.
+/// Takes a load's [`Captures::pool`], and from then on no other.
 async fn learn_captures(
-    State(buckets): State<Arc<Buckets>>,
+    State(lesson): State<Lesson>,
     Path(dim): Path<u16>,
     pool: Bytes,
-) -> StatusCode {
+) -> (StatusCode, &'static str) {
     let block_bytes = usize::from(dim) * cellsync_sync::FRAME_WRITES * size_of::<f32>();
     if pool.is_empty() || !pool.len().is_multiple_of(block_bytes) {
-        return StatusCode::BAD_REQUEST;
+        return (StatusCode::BAD_REQUEST, "the pool must have whole frames");
     }
-    let captures = Captures::of_pool(dim.into(), bytemuck::pod_collect_to_vec(&pool));
-    buckets.captures.set(captures).map_or(StatusCode::CONFLICT, |()| StatusCode::OK)
+    let learn = || Captures::of_pool(dim.into(), bytemuck::pod_collect_to_vec(&pool));
+    let (known_dim, known) = lesson.get_or_init(learn).pool();
+    match known_dim == usize::from(dim) && pool == bytemuck::cast_slice::<_, u8>(known) {
+        true => (StatusCode::OK, ""),
+        false => (StatusCode::CONFLICT, "it has served another load, so restart it"),
+    }
 }
 
+/// Gives what each region's log has, as JSON.
 async fn walk_logs(
     State(buckets): State<Arc<Buckets>>,
     Path(bucket): Path<String>,
-) -> Result<Json<BTreeMap<String, Logged>>, StatusCode> {
-    let walk = move || {
-        let start = format!("{bucket}/");
+) -> Result<Bytes, StatusCode> {
+    let walk_once = move || {
+        let (captures, start) = (buckets.captures.get()?, format!("{bucket}/"));
         let own = |(name, object): (&String, &Object)| {
             Some((name.strip_prefix(&start)?.to_owned(), object.contents.clone()))
         };
-        let objects = buckets.objects.read().iter().filter_map(own).collect();
-        Some(Json(logs::Store { objects, captures: buckets.captures.get()? }.walk_logs()))
+        let walk = || {
+            let objects = buckets.objects.read().iter().filter_map(own).collect();
+            let logs = logs::Store { objects, captures }.walk_logs();
+            serde_json::to_vec(&logs).expect("it is plain data").into()
+        };
+        Some(buckets.walked.lock().entry(bucket).or_insert_with(walk).clone())
     };
-    let logs = tokio::task::spawn_blocking(walk).await.expect("walking doesn't panic");
+    let logs = tokio::task::spawn_blocking(walk_once).await.expect("walking doesn't panic");
     logs.ok_or(StatusCode::CONFLICT)
 }
 
@@ -170,8 +209,14 @@ async fn write(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
-    let e_tag = format!("\"{:016x}\"", xxh3_64(&body));
-    let contents = Arc::new(Contents::new(&body, buckets.captures.get()));
+    let contents = match headers.contains_key(gateway::CONTENTS_HEADER) {
+        true => Contents::from_wire(&body),
+        false => Some(Contents::new(&body, buckets.captures.get())),
+    };
+    let Some(contents) = contents.map(Arc::new) else {
+        return refusal(StatusCode::BAD_REQUEST, "InvalidArgument");
+    };
+    let e_tag = format!("\"{:016x}\"", xxh3_64(&contents.to_wire()));
     drop(body);
     let name = format!("{bucket}/{key}");
     let store = || {
@@ -230,8 +275,8 @@ struct ListQuery {
     continuation_token: Option<String>,
 }
 
-#[derive(Default, Serialize)]
-#[serde(rename_all = "PascalCase")]
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
 struct ListBucketResult {
     contents: Vec<Listed>,
     common_prefixes: Vec<Folder>,
@@ -239,7 +284,7 @@ struct ListBucketResult {
     next_continuation_token: Option<String>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Listed {
     key: String,
@@ -248,7 +293,7 @@ struct Listed {
     e_tag: String,
 }
 
-#[derive(Serialize)]
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct Folder {
     prefix: String,
@@ -312,13 +357,24 @@ mod tests {
     use object_store::path::Path;
     use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
-    use super::{Plan, router};
+    use super::{Endpoint, Plan, router};
 
-    async fn start_stand_in() -> AmazonS3 {
+    async fn serve(gateway_to: Vec<Endpoint>) -> Endpoint {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let plan = Plan { listen: listener.local_addr().unwrap(), get_ms: 0, put_ms: 0 };
-        tokio::spawn(axum::serve(listener, router(&plan)).into_future());
-        let builder = AmazonS3Builder::new().with_endpoint(format!("http://{}", plan.listen));
+        let plan =
+            Plan { listen: listener.local_addr().unwrap(), gateway_to, get_ms: 0, put_ms: 0 };
+        tokio::spawn(axum::serve(listener, router(&plan).unwrap()).into_future());
+        Endpoint::new(plan.listen, false)
+    }
+
+    /// A stand-in alone, and a gateway to three.
+    async fn start_stand_ins() -> [AmazonS3; 2] {
+        let keepers = futures::future::join_all([(); 3].map(|()| serve(Vec::new()))).await;
+        [serve(Vec::new()).await, serve(keepers).await].map(client_of)
+    }
+
+    fn client_of(stand_in: Endpoint) -> AmazonS3 {
+        let builder = AmazonS3Builder::new().with_endpoint(stand_in.url);
         let builder = builder.with_allow_http(true).with_skip_signature(true);
         builder.with_bucket_name("b").build().unwrap()
     }
@@ -326,33 +382,56 @@ mod tests {
     /// Otherwise each node takes all the others for dead, and writes every region itself.
     #[tokio::test]
     async fn a_listing_shows_that_a_heartbeat_was_rewritten() {
-        let (bucket, path) = (start_stand_in().await, Path::from("nodes/a"));
-        let listed_tag = async |heartbeat: &'static str| {
-            let written = bucket.put(&path, heartbeat.into()).await.unwrap().e_tag;
-            let listed = bucket.list(None).next().await.unwrap().unwrap().e_tag;
-            assert_eq!(listed, written);
-            assert_eq!(listed, bucket.head(&path).await.unwrap().e_tag);
-            listed
-        };
-        assert_ne!(listed_tag("one").await, listed_tag("two").await);
+        for bucket in start_stand_ins().await {
+            let path = Path::from("nodes/a");
+            let listed_tag = async |heartbeat: &'static str| {
+                let written = bucket.put(&path, heartbeat.into()).await.unwrap().e_tag;
+                let listed = bucket.list(None).next().await.unwrap().unwrap().e_tag;
+                assert_eq!(listed, written);
+                assert_eq!(listed, bucket.head(&path).await.unwrap().e_tag);
+                listed
+            };
+            assert_ne!(listed_tag("one").await, listed_tag("two").await);
+        }
     }
 
     #[tokio::test]
     async fn the_s3_library_creates_reads_lists_and_deletes_through_the_stand_in() {
-        let bucket = &start_stand_in().await;
-        let paths =
-            Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
+        for bucket in &start_stand_ins().await {
+            let paths =
+                Vec::from_iter((0..1100).map(|n| Path::from(format!("a/{}/{n:04}&", n / 1050))));
+            let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());
+            stream::iter(&paths).map(create).buffered(32).try_collect::<Vec<_>>().await.unwrap();
+            assert!(matches!(create(&paths[0]).await, Err(Error::AlreadyExists { .. })));
+            assert_eq!(bucket.get_range(&paths[0], 2..100).await.unwrap(), "tes");
+
+            let folder = Path::from("a");
+            let list = || bucket.list(Some(&folder)).map_ok(|object| object.location).boxed();
+            assert_eq!(list().try_collect::<Vec<_>>().await.unwrap(), paths);
+            let folders = bucket.list_with_delimiter(Some(&folder)).await.unwrap().common_prefixes;
+            assert_eq!(folders, ["a/0", "a/1"].map(Path::from));
+            assert_eq!(bucket.delete_stream(list()).try_collect::<Vec<_>>().await.unwrap(), paths);
+            assert!(matches!(bucket.head(&paths[0]).await, Err(Error::NotFound { .. })));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_gateway_lists_each_object_of_its_keepers_once_and_in_order() {
+        let [_, bucket] = &start_stand_ins().await;
+        let slots = (0..3500).map(|n| format!("regions/{}/{n:04}", n / 500));
+        let paths = Vec::from_iter(slots.chain(["uploads/1".into()]).map(Path::from));
         let create = |path| bucket.put_opts(path, "bytes".into(), PutMode::Create.into());
         stream::iter(&paths).map(create).buffered(32).try_collect::<Vec<_>>().await.unwrap();
-        assert!(matches!(create(&paths[0]).await, Err(Error::AlreadyExists { .. })));
-        assert_eq!(bucket.get_range(&paths[0], 2..100).await.unwrap(), "tes");
-
-        let folder = Path::from("a");
-        let list = || bucket.list(Some(&folder)).map_ok(|object| object.location).boxed();
-        assert_eq!(list().try_collect::<Vec<_>>().await.unwrap(), paths);
-        let folders = bucket.list_with_delimiter(Some(&folder)).await.unwrap().common_prefixes;
-        assert_eq!(folders, ["a/0", "a/1"].map(Path::from));
-        assert_eq!(bucket.delete_stream(list()).try_collect::<Vec<_>>().await.unwrap(), paths);
-        assert!(matches!(bucket.head(&paths[0]).await, Err(Error::NotFound { .. })));
+        let list = async |folder: &str| {
+            let objects = bucket.list(Some(&folder.into())).map_ok(|object| object.location);
+            objects.try_collect::<Vec<_>>().await.unwrap()
+        };
+        assert_eq!(list("").await, paths);
+        assert_eq!(list("regions/6").await, paths[3000..3500]);
+        let folders = bucket.list_with_delimiter(None).await.unwrap().common_prefixes;
+        assert_eq!(folders, ["regions", "uploads"].map(Path::from));
+        let all = stream::iter(paths.clone()).map(Ok).boxed();
+        bucket.delete_stream(all).try_collect::<Vec<_>>().await.unwrap();
+        assert_eq!(list("").await, []);
     }
 }

@@ -16,6 +16,6 @@ A blamed object is replaced only if `verify` no longer blames it with the backup
 ## Limits
 
 - `verify` stops at a region's first fault, so a repair verifies the whole store twice for each harmed blob of its worst region. It was not timed on a large store.
-- A backup that is older than a lost floor has the slots below that, and they come back until a node collects them again. The repair [warns of that](bugs/repair-brought-back-erased-records.md).
+- A backup that is older than a lost floor has the slots below that. So [each floor has a copy](bugs/repair-brought-back-erased-records.md), which is put back first.
 - A store that has lost all of `control/`, or a region's whole log, is not mended. `verify` goes on failing.
 - `verify` blames no lost newest edition, so none is taken.

@@ -13,7 +13,7 @@ The right answer needs information that is gone. Each file has the argument, and
 - [A heading that looks like an id hides a missing last id](bugs/heading-like-an-id.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](bugs/open-old-codes-behind-hidden-hits.md)
 - [A region that has lost both its originals and its cells publishes no delete](bugs/originals-and-cells-both-lost.md)
-- [A held capture that was never confirmed takes the backup's mode](bugs/open-unanswered-held-capture.md)
+- [A held capture that was never confirmed takes the backup's mode](bugs/unanswered-held-capture.md)
 
 ## Tried in vain, or mended in part
 
@@ -47,10 +47,10 @@ A fix was built or measured, and it failed, did worse harm, or left this case.
 Options were weighed on paper at most.
 
 - [A correction loses once a fast store's times have come](bugs/fast-stores-times-have-come.md)
-- [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/open-full-disk-drops-an-ended-capture.md)
+- [A full tablet doesn't get a held capture back from a rollback that it hears of late](bugs/full-disk-drops-an-ended-capture.md)
 - [One damaged edition and a kill during a rollback stop a region](bugs/killed-rollback-to-a-damaged-edition.md)
-- [A slot that a lapsed update had sent lands in the restored backup](bugs/open-lapsed-updates-slot-lands-late.md)
-- [A lost newest edition forks a tablet that was seeded with it](bugs/open-lost-edition-forks-a-seeded-tablet.md)
+- [A slot that a lapsed update had sent lands in the restored backup](bugs/lapsed-updates-slot-lands-late.md)
+- [A lost newest edition forks a tablet that was seeded with it](bugs/lost-edition-forks-a-seeded-tablet.md)
 - [A lost newest floor stops the feed, promotions and backups](bugs/lost-floor.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](bugs/open-lost-receipts-of-format-1.md)
 - [After one lost edition, a backup that is called sound can't be restored](bugs/older-checkpoint-hides-a-lost-edition.md)

@@ -22,11 +22,12 @@ Such adds must be sent unless they had arrived with their reply lost. The folder
 The old release's report of the loss lasts a week, so the ledgers are the same. An erased held capture leaves no trace, so the stores are too. The first is what every sound tablet looks like, so they are not sent.
 Sending them [was built twice](written-off-long-ago.md), and [doubled thousands of sound tablets' captures](upgrade-took-back-sound-writes.md). An independent reader agreed that nothing tells the two apart for held captures that the cloud has erased.
 
-**That holds only once the log has let go of them.** It keeps 30 days, and held captures until they are acknowledged. While a region's floor is below the stream's first upload, the log could say exactly which arrived.
-The tablet doesn't ask, since a reply doesn't tell "never logged" from "erased". So for that span the loss is a gap in the code, which only `verify` reports.
+**That holds only once the log has let go of them.** It keeps 30 days, and held captures until they are acknowledged. So the tablet asks which of them the log proves missing, and sends only those.
+The log proves that if it has erased nothing, or still has an earlier add of the stream. It proves nothing after a restore or the region's deletion. Each request repeats the last add that was not missing, so no proof outlives a collection.
+An add that a later write may have ended only joins the feed. [The rest stays open](open-adds-dropped-before-the-logs-start.md).
 
 **Report.** `verify` names a folder that has such adds, before its conversion and until they expire after it. So it also names a sound folder of those releases whose log still has expired adds.
 
-**Tests.** `adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify` and `verify_names_a_folder_whose_captures_may_have_been_dropped_long_ago`.
+**Tests.** `adds_that_an_open_dropped_long_ago_are_sent_if_the_log_proves_them_missing`, `an_add_is_missing_only_if_the_log_is_whole_or_has_an_earlier_one`, `captures_that_were_forgotten_long_ago_and_had_arrived_are_not_sent_twice` and `verify_names_a_folder_whose_captures_may_have_been_dropped_long_ago`.
 
 A retry with two missing segments [may be doubled too](../converting-a-folder.md#what-is-left), and no test shows that.

@@ -4,7 +4,7 @@
 
 **Cause.** Both took a write that had been given up for one that would never land.
 
-**Fix.** A failed update leaves the logs' ends in `unfinished-writes`. Commands read no further, and the next update or restore removes what lies beyond. `last-update` outweighs the mark of the run that it names.
+**Fix.** A failed update leaves the logs' ends in `unfinished-writes`. Commands read no further, and the next update removes what lies beyond. A restore [needs a copy](lapsed-updates-slot-lands-late.md). `last-update` outweighs the mark of the run that it names.
 
 **What lost.** Waiting for the writes under way misses those that timed out. Leaving `unfinished-update` in place would keep nodes off a sound backup.
 

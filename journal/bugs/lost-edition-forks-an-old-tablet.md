@@ -7,6 +7,6 @@
 **What was considered.** Making the manifest again would prove it, but its digest covers the node's name and the millisecond of publication, which were lost with it.
 The edition's blobs are no proof, since a killed publisher leaves such blobs too. Upgrading the app before the loss avoids the bug, as the tablet then has a witness.
 
-**Fix.** The cloud [refuses such a tablet](../refusing-old-tablets.md), and tells it to upgrade. One that was in this state has no witness afterwards either, like [a seeded one](open-lost-edition-forks-a-seeded-tablet.md).
+**Fix.** The cloud [refuses such a tablet](../refusing-old-tablets.md), and tells it to upgrade. One that was in this state has no witness afterwards either, like [a seeded one](lost-edition-forks-a-seeded-tablet.md).
 
 **Test.** `every_poll_and_upload_is_told_to_upgrade_and_logs_nothing`.

@@ -18,6 +18,10 @@ Files' inodes and change times would tell a copied folder from its original, but
 
 **Test.** `an_earlier_opens_unsent_corrections_beat_the_back_offices_writes_after_a_lossy_restore` is expected to fail.
 
-**An independent reader** found that this stands for a disk that is put back whole. A boot's id, the inode and its time of change would tell a restart from a copy of the files. That is not built, and the failing test is such a plain restart. So there the information is not gone.
+**An independent reader** found that this stands for a disk that is put back whole, and that a boot's id, the inode and its time of change would tell a restart from a copy of the files.
+
+**That would not be exact either.** Let the folder be copied, and the copy be opened elsewhere and send the correction. The original's files, inodes and boot are then as after a plain restart, and the repeated delete must win.
+Only the lost store and the copy knew of that, so the information is gone for a restart too. The present open's writes are lifted all the same, which assumes that no copy of a running app's folder is in use. Nobody has tried to refute this yet.
+The outcome keeps the promise of order: neither writer knew of the other, the later write wins, and the conflict is listed.
 
 **The report.** A check for conflicts names the writes from before the restore that no lost history had confirmed. The cloud lists each that an admin write has beaten. `an_earlier_opens_unsent_corrections_are_listed_if_they_lose_after_a_lossy_restore` holds that.

@@ -3,12 +3,7 @@
 **How it shows.** A tablet whose calendar is two hours fast sends a capture, and the store is lost. The back office deletes that id after `--accept-loss`, and the resend brings the record back in silence.
 This had been seen once. Twelve variations were played on release 0.4.0, and three did it, for two causes. A calendar that jumps within an open, or a folder that had synced before, did no harm.
 
-## The tablet ran 0.3.0 when the store was lost
-
-**Cause.** That release logs its calendar's time, which is above the restore's floor. Its folder has no last reply either, by which 0.4.0 [knows such a write for a resend](../resends.md). So it happens whether or not the tablet is upgraded afterwards.
-One sync on 0.4.0 before the loss prevents it. No information is gone here: the folder knows that its write was confirmed, and its survey shows that the store lacks it.
-
-**Test,** expected to fail: `tests/faults/upgrade/fast_old_tablets_resend_undoes_a_delete.py`.
+One cause, a tablet that ran 0.3.0, [is fixed](fast-old-tablets-resend-undid-a-delete.md).
 
 ## A folder from before its first sync is put back, and its calendar is set right across a reboot
 

@@ -17,8 +17,12 @@ A held capture is no record, and a write in format 1 has no time of its own. So 
 | Tell it that all its earlier captures have ended | Promise 1, in the first. Its searches still say that they are complete. |
 | **Refuse** | No answer is wrong, but later deletes don't reach it. |
 
-A tablet of 0.2.0 has no way to say that its captures are in doubt, and can't be changed.
+The tablet has been upgraded by now, as the cloud refuses older ones. But release 0.4.0 has no way either to say that its captures are in doubt.
 
 **Test,** expected to fail: `a_tablet_whose_receipts_are_gone_from_the_log_too_goes_on_getting_deletes`.
 
 **An independent reader** found that this stands only for held captures. Where nothing was ever held, the receipts could be made again from the streams' marks. That is not built.
+A checkpoint from before the upgrade doesn't say whether anything was ever held, so that would help few of these stores.
+
+**Whether the information is gone.** The order of a held capture and a delete is. But the refusal is wider than it needs to be. Every held capture of the lost span was acknowledged, or the log would still have it.
+So a tablet could end those captures, report that as damage, and go on, which loses less than the new folder that the refusal advises. That needs a field in the poll, another in the receipts, and a new kind of report. It was weighed, and not built.

@@ -12,3 +12,7 @@ It can't do the wipe itself. The same store and the same two calls also arise if
 Nor is the call refused, since a revocation that got 503 must be asked again until it succeeds.
 
 **Tests.** `tests/faults/access/repeated_wipes_miss_the_second_lost_tablet.py` is expected to fail. `a_wipe_that_changes_nothing_after_a_lossy_restore_says_so` covers the warning.
+
+**Whether the information is gone.** It is. Only the lost store knew that the name was enrolled and wiped again, and the unknown token says only that one wipe had preceded it. That is as true of a replacement as of a second lost tablet.
+
+**Weighed, and not built.** A second kind of order could erase the downloaded records and keep every capture, which would lose nothing in either case. But a wipe that is repeated after a 503 would then cost a replacement its whole download, and a lost tablet would keep a week of captures.

@@ -16,3 +16,6 @@
 | Stamp a name's records at its enrolment | The catalog is sorted by hash, so each enrolment would read every region's originals. |
 
 **Test,** expected to fail: `a_record_from_before_the_tablets_enrolment_takes_its_own_content`.
+
+**Whether the information is gone.** It is not: the cloud has the record's original. A tablet could list the records under its name that have no hash, and ask for their hashes. That takes a pass over every id at each first download, and a new route, so it was not built.
+An add that is made offline before the answer would still be refused. The refusal loses nothing, and the app can delete the id and add it again.

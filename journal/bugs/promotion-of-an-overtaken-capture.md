@@ -9,6 +9,6 @@ A job that chose it shared the replacement's, which it may have rejected.
 
 **A wrong guess.** Counting them made the script pass. But then the feed's last cursor no longer promoted a snapshot's live capture after a restore, which two tests require. The two requests are the same.
 
-**Fix.** A promotion names the capture by [its order](../naming-a-capture.md). Python does so for the ids of the page that a loop is at. A request with only a cursor behaves as before, and the manual says so.
+**Fix.** A promotion names the capture by [its order](../naming-a-capture.md). Python does so for the ids of the page that a loop is at. A request with only a cursor [now skips the id](promotion-by-cursor.md).
 
 **Test.** `tests/faults/clients/promotion_of_an_overtaken_capture_shares_its_replacement.py`, which now promotes by order, and also requires that the replacement's order promotes it.

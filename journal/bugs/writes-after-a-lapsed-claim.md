@@ -9,4 +9,4 @@ A restore's own tasks append to logs as any node does, and so replace no slot.
 
 **Tests.** `a_write_of_an_update_that_has_lost_its_claim_replaces_no_slot_of_the_restored_copy`, `an_update_whose_claim_has_lapsed_repeats_no_write_that_timed_out`.
 
-**Cost.** None. A write that is on its way can't be called back, so it may still [add a slot past a log's end](open-lapsed-updates-slot-lands-late.md), which `verify` names. The manual's steps restore a copy of the backup, which no such write reaches.
+**Cost.** None. A write that is on its way can't be called back, so it could still [add a slot past a log's end](lapsed-updates-slot-lands-late.md). Only a copy of such a backup is restored now.

@@ -198,7 +198,7 @@ impl Replay {
         slot: Arc<Slot<Entry>>,
     ) -> Result<Vec<(u64, Event)>> {
         let collection = self.collection.clone();
-        let acts = self.region.acts_by_op(&slot, |_, op| wanted.may_be_in(op)).await?;
+        let acts = self.region.acts_by_op(&slot, |_, op| wanted.may_be_named_in(op)).await?;
         let find = move || {
             let Entry { mut version, mut captures, ref ops, .. } = slot.entry;
             let mut events = Vec::new();
@@ -276,8 +276,12 @@ impl Wanted {
     }
 
     pub fn may_be_in(&self, op: &Op) -> bool {
-        !matches!(op, Op::Carried(Carried::Overtaken(_)))
-            && op.upload().is_none_or(|upload| self.devices.contains(&upload.device))
+        !matches!(op, Op::Carried(Carried::Overtaken(_))) && self.may_be_named_in(op)
+    }
+
+    /// The same, also for writes that only join the feed.
+    fn may_be_named_in(&self, op: &Op) -> bool {
+        op.upload().is_none_or(|upload| self.devices.contains(&upload.device))
             && listed_ids(op).is_none_or(|mut ids| ids.any(|id| self.fingerprints.contains(&id)))
     }
 
@@ -301,11 +305,11 @@ impl Wanted {
             {
                 highest.insert(&write.id, (write, *passed));
             }
-            let is_whole_add = write.is_add && run.effect == Effect::Whole;
-            if is_whole_add && *passed < self.first && self.ids.contains(&write.id) {
+            let is_in_feed = write.is_add && !is_first_mode;
+            if is_in_feed && *passed < self.first && self.ids.contains(&write.id) {
                 last_read.insert(&write.id, *passed);
             }
-            *passed += u64::from(write.is_add && !is_first_mode);
+            *passed += u64::from(is_in_feed);
         }
         let live = highest.values().filter(|(write, place)| {
             write.is_add && !run.shared && (is_first_mode || *place < self.first)

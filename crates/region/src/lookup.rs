@@ -35,7 +35,7 @@ pub struct KeptWrite {
     pub capture: Option<(Order, RawRecord)>,
     pub(super) timestamp: Timestamp,
     /// Only a device's write has one.
-    pub(super) name: Option<WriteId>,
+    pub name: Option<WriteId>,
     /// False if a restore has logged it behind a write that it came before.
     is_whole: bool,
 }

@@ -28,11 +28,6 @@ impl Order {
         let tie_breaker = 1 << 63 | u64::from(is_whole) << 62 | place;
         Order { time, tie_breaker, write: xxh3_64_with_seed(&name.stream.0, name.seq) as u32 }
     }
-
-    /// Whether it is that of the add `name`, among one id's adds that the cloud has stamped.
-    pub fn is_of_stamped(self, name: WriteId) -> bool {
-        self.write == Order::of(Timestamp::of_cloud(self.time), name, 0, true).write
-    }
 }
 
 impl fmt::Display for Order {

@@ -61,6 +61,19 @@ impl Region {
         }
     }
 
+    /// The slot that made `version`, or else the first that is kept. Damage to the log may hide it.
+    pub async fn origin_of(&self, version: u64) -> Result<Option<LogPosition>> {
+        let find = async {
+            let head = self.seen().await?;
+            let slot = self.slot_leaving(&head, version.saturating_sub(1)).await?;
+            Ok(LogPosition { slot, digest: self.log.digest_of(slot).await? })
+        };
+        match find.await {
+            Err(Error::Damaged(_) | Error::Gone(_)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     /// The last kept slot that starts at or below `version`, or else the first that is kept.
     pub async fn slot_leaving(&self, head: &Head, version: u64) -> Result<u64> {
         let (mut low, mut high) = (self.log.floor().await?, head.slot);

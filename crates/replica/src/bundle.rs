@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
 use cellsync_host::fetch;
+use cellsync_protocol::v2::LogPosition;
 use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
     Proof, RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
@@ -48,8 +49,8 @@ impl Message for BundleHead {
 struct HeadSection<T> {
     head: BundleHead,
     provenance: Option<Provenance>,
-    /// [`Times`], or nothing in a bundle of release 0.3.0.
-    times: T,
+    /// [`Times`] and then the [`Bundle::origin`]. Release 0.4.0 wrote only the first, and 0.3.0 neither.
+    rest: T,
 }
 
 type Times = Option<BTreeMap<Key, u64>>;
@@ -63,6 +64,7 @@ impl<T: Serialize> Message for HeadSection<T> {
 pub struct Bundle {
     head: BundleHead,
     provenance: Option<Provenance>,
+    origin: Option<LogPosition>,
     table: Bytes,
     anchors: Vec<Bytes>,
     /// Each cell's envelopes, with the positions of their records.
@@ -75,13 +77,14 @@ impl Bundle {
         collection: Collection,
         region: String,
         manifest: Manifest,
+        origin: Option<LogPosition>,
         source: Arc<dyn Source>,
     ) -> impl Stream<Item = Result<Bytes>> + Send {
         let (version, head) = (manifest.version, BundleHead { collection, region, manifest });
         let sections = async move {
             let mut provenance = source.provenance(version).await?;
             let times: Times = provenance.as_mut().and_then(|past| past.times.take());
-            let head = seal(&HeadSection { head, provenance, times });
+            let head = seal(&HeadSection { head, provenance, rest: (times, origin) });
             let table: Table = open(&read_whole(&*source, &Resource::Table { version }).await?)?;
             let mut resources =
                 batches::of_anchors(version, &table, table.anchors.iter().map(|a| a.0).collect());
@@ -100,14 +103,15 @@ impl Bundle {
     /// Checks a whole file, which is best mapped.
     pub fn open(mut bytes: Bytes) -> Result<Bundle> {
         let head = next_envelope(&mut bytes)?;
-        let times = open::<HeadSection<Times>>(&head).ok().and_then(|section| section.times);
+        let times = open::<HeadSection<Times>>(&head).ok().and_then(|section| section.rest);
+        let origin = open::<HeadSection<(Times, _)>>(&head).ok().and_then(|section| section.rest.1);
         let provenance = open::<HeadSection<()>>(&head).ok().and_then(|section| section.provenance);
         let provenance = provenance.map(|past| Provenance { times, ..past });
         let head: BundleHead = open(&head)?;
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
         let (anchors, cells) = Default::default();
-        let mut bundle = Bundle { head, provenance, table, anchors, cells };
+        let mut bundle = Bundle { head, provenance, origin, table, anchors, cells };
         let (mut count, mut read_ahead) = (0, ReadAhead::new([bytes.clone()]));
         while !bytes.is_empty() {
             if count > 0 && count == bundle.head.manifest.count {
@@ -150,6 +154,11 @@ impl Bundle {
     /// The past of its version, unless an earlier release made it.
     pub fn provenance(&self) -> Option<&Provenance> {
         self.provenance.as_ref()
+    }
+
+    /// A slot by which the region's log had reached its version, unless an earlier release made it.
+    pub fn origin(&self) -> Option<LogPosition> {
+        self.origin
     }
 
     fn records(&self, cell: Cell) -> Result<Vec<Record<'_>>> {

@@ -234,8 +234,8 @@ pub trait Region: Send + Sync + 'static {
         false
     }
 
-    /// Learns that a fault of the device's own has kept it from the cloud's news. Quick.
-    fn note_stuck(&self) {}
+    /// Learns from a poll whether the region holds its captures. Quick.
+    fn note_mode(&self, _holds_captures: bool) {}
 
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
@@ -293,7 +293,7 @@ pub trait Region: Send + Sync + 'static {
     /// Takes the cloud's word on some of those.
     fn settle_doubts(&self, _doubt: Doubt, _answers: &[(WriteId, bool)]) {}
 
-    /// Keeps its doubts of [`Doubt::IsHeld`] out of sight until [`Tablet::ask_again`]. Quick.
+    /// Keeps all doubts but [`Doubt::IsLogged`] out of sight until [`Tablet::ask_again`]. Quick.
     fn put_off_doubts(&self) {}
 
     /// Whether it has so many captures to let go that it shouldn't wait for a held poll's end. Quick.

@@ -14,7 +14,7 @@ import time
 
 from bucket import attempt, last_line, node_on, staged, vectors
 
-LIVE, NIGHTLY = "s3://b/live", "s3://b/nightly"
+LIVE, NIGHTLY, RESTORED = "s3://b/live", "s3://b/nightly", "s3://b/live-2"
 
 
 def main(rig, bucket):
@@ -55,7 +55,8 @@ def main(rig, bucket):
     assert landed.wait(20)
     faults, said = attempt(rig, "verify", "--store", NIGHTLY)
     print(f"verify exits {faults}: {said}")
-    status, said = attempt(rig, "restore", "--store", NIGHTLY, "--accept-loss")
+    attempt(rig, "backup", "--store", NIGHTLY, RESTORED)
+    status, said = attempt(rig, "restore", "--store", RESTORED, "--accept-loss")
     print(f"restore exits {status}: {last_line(said)}")
     return bool(faults or status)
 

@@ -1,9 +1,9 @@
 """A record is deleted and erased. The log then loses its floor, and the store is repaired from a
-backup from before the erasure. That looks like a log that has lost its first slots, so they are
-copied back, with the erased record. That once happened in silence. Needs faketime.
+backup from before the erasure. That looks like a log that has lost its first slots, so they were
+copied back, with the erased record. Needs faketime.
 
-Right: the repair warns of it, and a running node erases the record again within a day. CONTROL=1
-updates the backup after the erasure, so nothing comes back and there is no warning.
+Right: the repair passes, nothing erased comes back, and the backup can be updated. CONTROL=1 updates
+the backup after the erasure, so that it has the floor.
 """
 
 import os
@@ -50,13 +50,7 @@ def main(rig, _):
     status, said = attempt(rig, "verify", "--store", store, "--repair-from", backup)
     print(status, said)
     print("the erased record is in", back := holders(store))
-    node.start()
-    halves = 0
-    while holders(store) and halves < 2:
-        pass_half_a_day(), time.sleep(5)
-        halves += 1
-    print(f"after {halves / 2} more days it is in {holders(store)}")
-    return bool(status or holders(store)) or bool(back) != ("erased records" in said)
+    return bool(status or back or attempt(rig, "backup", "--store", store, backup)[0])
 
 
 staged(main)

@@ -12,6 +12,7 @@ use cellsync_protocol::v2::{self, Doubt, Doubts, DoubtsReply, MAX_DOUBTS, WriteI
 use cellsync_protocol::{capture_id, routes};
 use cellsync_region::history::RawRecord;
 use cellsync_region::{KeptWrite, Standing};
+use cellsync_replica::Provenance;
 use cellsync_server::{ApiError, Json, Payload, Query, Vector, parse, read_body};
 use chrono::DateTime;
 use serde::Deserialize;
@@ -106,13 +107,22 @@ pub(super) async fn settle_doubts(
     let head = served.log().head_in_turn().await?;
     let asked = adds.iter().map(|&(name, _)| name).zip(&ids);
     let adds = match doubt {
-        Doubt::IsLogged => {
+        Doubt::IsLogged | Doubt::IsMissing => {
             let kept = Box::pin(served.replay.kept_writes(&ids, &head, most_writes)).await?;
-            let is_logged = |&(name, id): &(WriteId, &String)| {
-                let mut captures = kept.get(id).into_iter().flatten().flat_map(|it| &it.capture);
-                captures.any(|(order, _)| order.is_of_stamped(name))
+            let (logged, absent): (Vec<_>, Vec<_>) = asked.partition(|&(name, id)| {
+                kept.get(id).into_iter().flatten().any(|write| write.name == Some(name))
+            });
+            let [logged, mut absent] =
+                [logged, absent].map(|adds| Vec::from_iter(adds.into_iter().map(|(name, _)| name)));
+            // A restore may have carried a mark over without its writes, and a deletion hides them.
+            let is_unbroken =
+                !Provenance::is_jump(0, head.state.version) && head.state.deleted_slot == 0;
+            let keeps_all = served.log().log().floor().await? <= 1;
+            let follows_logged = |add: &WriteId| {
+                logged.iter().any(|kept| kept.stream == add.stream && kept.seq < add.seq)
             };
-            asked.filter(is_logged).map(|(name, _)| name).collect()
+            absent.retain(|add| is_unbroken && (keeps_all || follows_logged(add)));
+            if doubt == Doubt::IsLogged { logged } else { absent }
         }
         Doubt::IsHeld => {
             served.publish(head.state.version).await?;

@@ -114,7 +114,8 @@ pub(super) async fn bundle(
     };
     let version = manifest.version;
     let collection = served.replay.collection.clone();
-    let sections = Bundle::sections(collection, region, manifest, served.publication.clone());
+    let (origin, source) = (served.log().origin_of(version).await?, served.publication.clone());
+    let sections = Bundle::sections(collection, region, manifest, origin, source);
     let mut sections = sections.map_err(replica_error).boxed();
     let head = sections.try_next().await?.unwrap_or_default();
     let layout = Digest::of(&head).to_string();

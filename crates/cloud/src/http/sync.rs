@@ -169,7 +169,7 @@ async fn advise(
     if is_served {
         next = next_step(&served, name, headers, &poll, version).await?;
     }
-    if next == Next::Forked && Box::pin(is_witnessed(&served, access, region, &poll)).await? {
+    if next == Next::Forked && Box::pin(is_witnessed(&served, region, &poll)).await? {
         let holdings = Holdings::from(&poll).of_this_log();
         next = match poll.holds.is_some_and(|held| held.version == version) {
             // A device takes no step to another manifest of its own version.
@@ -240,13 +240,16 @@ async fn next_step(
 }
 
 /// Whether a poll's witness shows that its device's versions are of the log that the store has.
-async fn is_witnessed(served: &Served, access: &Access, region: &str, poll: &Poll) -> Answer<bool> {
+/// A slot's digest is proof enough, so a bundle's witness needs no signature.
+async fn is_witnessed(served: &Served, region: &str, poll: &Poll) -> Answer<bool> {
     let claimed = poll.holds.map_or(0, |held| held.version).max(poll.receipts_through);
-    let mut witnesses = poll.witnesses.iter();
-    match witnesses.find(|it| it.region == region && access.control().has_signed(it)) {
-        Some(witness) => Ok(served.log().had_reached(claimed, witness.position).await?),
-        None => Ok(false),
+    // A device has one from a reply and one from a bundle at most.
+    for witness in poll.witnesses.iter().filter(|it| it.region == region).take(2) {
+        if served.log().had_reached(claimed, witness.position).await? {
+            return Ok(true);
+        }
     }
+    Ok(false)
 }
 
 /// Refuses to send a device away from a region of which it holds a later version than the store has.

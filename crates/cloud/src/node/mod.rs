@@ -37,7 +37,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use backup::check_not_unfinished;
-pub(crate) use backup::{Reading, back_up, check_first_run_finished, discard_unfinished_update};
+pub(crate) use backup::{Reading, back_up, check_expects_no_writes, check_first_run_finished};
 pub(crate) use cache::work_dir;
 use cellsync_admin::{Restore, Restored};
 use cellsync_host::{Host, Lock};

@@ -100,6 +100,9 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         return Ok(());
     }
     note_times(core, bundle);
+    if let Some(origin) = bundle.origin() {
+        core.context.table.lock().heard.edit().note_origin(bundle.region(), origin);
+    }
     region.save_journal_if_room()?;
     if install_bundle(core, region, bundle, has_receipts, watcher).await?.is_err() {
         // That try has found any damage in the replica, and thrown away what was staged.

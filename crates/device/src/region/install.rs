@@ -196,7 +196,6 @@ impl Region {
         let manifest = state.records.shown.as_ref().and_then(|it| it.view.manifest.as_ref());
         let held = manifest.filter(|it| it.version == version).map(Manifest::held);
         let (store_ms, home) = (state.table.clock.now.store_ms, state.home_mut());
-        home.is_stuck = false;
         // That would let the adds in doubt expire.
         if home.doubts(cellsync_protocol::v2::Doubt::IsHeld).next().is_none() {
             home.facts.edit_lazily().in_step_ms = Some(store_ms);

@@ -59,8 +59,8 @@ impl cellsync_sync::Region for Region {
         !self.context.reserve.is_short() && Region::forget_version(self, count).unwrap_or(false)
     }
 
-    fn note_stuck(&self) {
-        self.state().home_mut().note_stuck();
+    fn note_mode(&self, holds_captures: bool) {
+        self.state().home_mut().note_mode(holds_captures);
     }
 
     fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
@@ -117,7 +117,7 @@ impl cellsync_sync::Region for Region {
 
     fn has_doubts(&self, doubt: v2::Doubt) -> bool {
         let state = self.state();
-        let is_put_off = doubt == v2::Doubt::IsHeld && state.home().are_doubts_put_off;
+        let is_put_off = doubt != v2::Doubt::IsLogged && state.home().are_doubts_put_off;
         !is_put_off && state.home().doubts(doubt).next().is_some()
     }
 
@@ -130,6 +130,8 @@ impl cellsync_sync::Region for Region {
         doubt: v2::Doubt,
         most: usize,
     ) -> Result<Vec<(v2::WriteId, String)>, LocalError> {
+        // The first may only be evidence for the next.
+        let most = most.max(if doubt == v2::Doubt::IsMissing { 2 } else { 1 });
         let (numbers, names): (Vec<_>, Vec<_>) =
             self.state().home().doubts(doubt).take(most).unzip();
         let originals = names.into_iter().zip(self.read(&numbers)?);

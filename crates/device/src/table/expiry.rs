@@ -47,8 +47,6 @@ struct Judge {
     in_step_ms: u64,
     /// Whether it hears of none until it comes back. What the cloud has ended is erased all the same.
     has_left: bool,
-    /// Whether that news can't be downloaded, and may need the room of what waits for it.
-    is_stuck: bool,
 }
 
 impl Judge {
@@ -83,9 +81,7 @@ impl Judge {
             (WriteState::Away, _) => self.urgency == Urgency::Wipe,
             (WriteState::Promoted, _) if self.has_left && !is_pressed => false,
             // A rollback or a restore that has yet to be downloaded may have made it live again.
-            (WriteState::Promoted | WriteState::EndedByCloud, _)
-                if !(is_pressed && self.is_stuck) =>
-            {
+            (WriteState::Promoted | WriteState::EndedByCloud, _) => {
                 let now = Moment { store_ms: self.in_step_ms, ..self.now };
                 let window = if slot.state == WriteState::Promoted && !is_pressed {
                     RESTORE_WINDOW
@@ -122,14 +118,6 @@ impl Writes {
             done.into_iter().for_each(|at| self.edit(at).state = WriteState::Forgotten);
             self.sweep();
         }
-    }
-}
-
-impl Home {
-    /// Lets a short disk give up the originals that wait for news of a rollback. Deletes come the same way.
-    pub fn note_stuck(&mut self) {
-        self.garbage_bytes += u64::from(!self.is_stuck);
-        self.is_stuck = true;
     }
 }
 
@@ -183,15 +171,8 @@ impl Table {
     /// Expires the writes that are spent, and forgets those that it can. It reads the whole table.
     pub fn expire(&mut self, retention: Duration, urgency: Urgency) {
         let (now, is_plain) = (self.clock.now, self.is_plain);
-        let judge = Judge {
-            now,
-            retention,
-            urgency,
-            is_plain,
-            in_step_ms: now.store_ms,
-            has_left: false,
-            is_stuck: false,
-        };
+        let judge =
+            Judge { now, retention, urgency, is_plain, in_step_ms: now.store_ms, has_left: false };
         // An add that turns up with no entry must find the writes that came after it.
         let unseen = self.homes.values().flat_map(|home| &home.facts.unseen);
         let unseen_time = unseen.filter(|it| it.may_return()).map(|it| it.latest_time).min();
@@ -200,12 +181,7 @@ impl Table {
         for (region, home) in &mut self.homes {
             let in_step_ms =
                 if home.facts.has_left { now.store_ms } else { home.facts.in_step_ms.unwrap_or(0) };
-            let judge = Judge {
-                in_step_ms,
-                has_left: home.facts.has_left,
-                is_stuck: home.is_stuck,
-                ..judge
-            };
+            let judge = Judge { in_step_ms, has_left: home.facts.has_left, ..judge };
             for at in judge.spent(&home.adds, true) {
                 if home.adds.slots[at].state.is_held() {
                     home.set_state(at, WriteState::Evicted);

@@ -38,9 +38,7 @@ pub struct Home {
     pub(super) held: usize,
     /// A version that has all the [forgotten deletes](Reread::ForgottenDeletes), if this open knows one.
     pub(super) doubts_until: Option<u64>,
-    /// Whether a download has failed on the device since the region was last in step.
-    pub is_stuck: bool,
-    /// Whether the last node that was asked couldn't say which of the ended adds are held.
+    /// Whether the last node that was asked couldn't settle a doubt that no upload waits for.
     pub are_doubts_put_off: bool,
     /// What searches have yet to be shown.
     pub news: News,
@@ -89,6 +87,10 @@ pub struct HomeFacts {
     /// asked. There is none in the folder of a release up to 0.4.0.
     #[n(12)]
     pub doubted_ends: Option<SeqSet>,
+    /// The adds up to this number may have arrived while the region held its captures, as far as
+    /// the device has heard. It is `u64::MAX` for as long as the region does.
+    #[n(13)]
+    pub may_be_held_through: Option<u64>,
 }
 
 /// The records that local writes hid in one version of a region.

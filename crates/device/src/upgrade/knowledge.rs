@@ -113,7 +113,7 @@ impl Knowledge {
                 if is_doubted {
                     self.out_of_turn.stepped_over.insert(only(number));
                 }
-                let Dropped { doubted, streams, unproven } = &mut self.dropped;
+                let Dropped { doubted, streams, unproven, suspected, .. } = &mut self.dropped;
                 match line.deleted_key {
                     None if is_doubted => {
                         doubted.insert(only(number));
@@ -121,8 +121,10 @@ impl Knowledge {
                             .extend((streams.last() != Some(&line.stream)).then_some(line.stream));
                     }
                     None if is_passed && state == State::EndedByCloud => {
-                        unproven.insert(only(number))
+                        unproven.insert(only(number));
+                        suspected.insert(only(number));
                     }
+                    None if is_passed && state == State::Deleted => suspected.insert(only(number)),
                     _ => {}
                 }
             }

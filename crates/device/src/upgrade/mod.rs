@@ -19,7 +19,7 @@ mod tests;
 
 pub use files::remove_old_files;
 pub use receipts::Retirement;
-pub use remains::Remains;
+pub use remains::{Dropped, Remains};
 
 use cellsync_sync::Statuses;
 

@@ -43,6 +43,20 @@ pub struct Dropped {
     /// The numbers of the older ones. They pass for expired, as nearly all such adds have.
     #[n(2)]
     pub unproven: SeqSet,
+    /// The numbers of those that the cloud is asked about, and that are sent only if it can prove that
+    /// it never had them. Beside the older ones, these are any that a forgotten write may have ended.
+    #[cbor(n(3), default)]
+    pub suspected: SeqSet,
+    /// The last of those that it has answered for.
+    #[cbor(n(4), default)]
+    pub answered_through: u64,
+}
+
+impl Dropped {
+    /// The stream under which an add is sent whose own `stream`'s mark has passed it.
+    pub fn renamed(stream: Stream) -> Stream {
+        Stream { id: derived(b"anew", stream.id), ..stream }
+    }
 }
 
 impl Remains {
@@ -96,7 +110,7 @@ impl OutOfTurn {
             let Position { stream: id, seq } = first_name.unwrap_or(own_name).overtaken();
             stream = Stream::naming(number, WriteId { stream: id, seq });
         } else if self.stepped_over.contains(number) {
-            stream.id = derived(b"anew", stream.id);
+            stream = Dropped::renamed(stream);
         }
         Some(Line { stream, time: if is_overtaken { 0 } else { number }, ..line.clone() })
     }

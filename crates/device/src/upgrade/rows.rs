@@ -236,6 +236,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         held: None,
         twins: None,
         doubted_ends: None,
+        may_be_held_through: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

@@ -117,14 +117,60 @@ fn adds_that_an_open_dropped_in_the_middle_of_a_stream_are_sent_under_new_ids() 
     assert_eq!(unsent(&table), [(1, 1), (2, 2), (3, 3)]);
 }
 
-/// Such a ledger is the same as one whose adds were confirmed and have expired.
-#[test]
-fn adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify() {
+/// A table whose first three adds were forgotten over a week ago, as expired ones are too.
+fn with_long_forgotten(lines: impl IntoIterator<Item = Line>) -> Table {
     let mut ledger = ledger(&[(3, None), (2, Some(State::Live))], 5);
     ledger.ages.expired = 5;
-    let mut table = converted(ledger, (1..=5).map(|n| add(n, n)));
+    let mut table = converted(ledger, lines);
     survey(&mut table, [4, 1], 0, &[]);
+    table
+}
+
+/// Asks about two adds at a time, of a cloud that can prove these `missing`. Returns the questions.
+fn ask_which_are_missing(table: &mut Table, missing: &[u64]) -> Vec<Vec<u64>> {
+    let ask = || {
+        let asked = Vec::from_iter(table.home("r").doubts(v2::Doubt::IsMissing).take(2));
+        let answers = Vec::from_iter(asked.iter().map(|(it, name)| (*name, missing.contains(it))));
+        table.home_mut("r").settle_doubts(v2::Doubt::IsMissing, &answers, Default::default());
+        (!asked.is_empty()).then(|| asked.into_iter().map(|(number, _)| number).collect())
+    };
+    let questions = std::iter::from_fn(ask).collect();
+    survey(table, [4, 1], 0, &[]);
+    questions
+}
+
+#[test]
+fn adds_that_an_open_dropped_in_the_middle_of_a_stream_long_ago_are_counted_for_verify() {
+    let table = with_long_forgotten((1..=5).map(|n| add(n, n)));
     assert_eq!((unsent(&table), table.home("r").unproven_adds()), (vec![], 3));
+}
+
+#[test]
+fn adds_that_an_open_dropped_long_ago_are_sent_if_the_log_proves_them_missing() {
+    let mut table = with_long_forgotten((1..=5).map(|n| add(n, n)));
+    // The one that had arrived goes with each request, as the evidence for those after it.
+    assert_eq!(ask_which_are_missing(&mut table, &[2, 3]), [[1, 2], [1, 3]]);
+    assert_eq!((unsent(&table), table.home("r").unproven_adds()), (vec![(2, 2), (3, 3)], 1));
+    assert!(table.home("r").capture(Key(3)).is_some());
+}
+
+#[test]
+fn an_add_that_was_dropped_long_ago_only_joins_the_feed_if_a_later_write_may_have_ended_it() {
+    let mut replaced = with_long_forgotten([add(1, 1), add(2, 2), add(3, 5), add(4, 4), add(5, 5)]);
+    ask_which_are_missing(&mut replaced, &[3]);
+    assert_eq!(unsent(&replaced), [(3, 0)]);
+    let mut before_a_gap = with_long_forgotten([1, 3, 4, 5].map(|n| add(n, n)));
+    ask_which_are_missing(&mut before_a_gap, &[1]);
+    assert_eq!(unsent(&before_a_gap), [(1, 0)]);
+}
+
+/// A known issue: see journal/bugs/open-adds-dropped-before-the-logs-start.md.
+#[test]
+#[should_panic(expected = "they are never sent")]
+fn adds_that_an_open_dropped_are_sent_though_the_log_has_let_go_of_that_time() {
+    let mut table = with_long_forgotten((1..=5).map(|n| add(n, n)));
+    ask_which_are_missing(&mut table, &[]);
+    assert_eq!(unsent(&table), [(1, 1), (2, 2), (3, 3)], "they are never sent");
 }
 
 /// The stream's mark is the same as if its uploads had stepped over them, so the cloud is asked.

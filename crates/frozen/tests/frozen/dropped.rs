@@ -51,3 +51,12 @@ async fn verify_names_a_folder_whose_captures_may_have_been_dropped_long_ago() {
         drop(RELEASE.tablet(&dir, unused_link()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn captures_that_were_forgotten_long_ago_and_had_arrived_are_not_sent_twice() {
+    let (dir, cloud) = (folder(49), RELEASE.cloud("store").await);
+    for _ in 0..2 {
+        sync(&RELEASE.tablet(&dir, Arc::new(Recorder::to(cloud.clone())))).await;
+        assert_eq!(feed(&cloud).await, Vec::from_iter(CONFIRMED.chain(PENDING)));
+    }
+}

@@ -90,7 +90,9 @@ async fn an_interrupted_update_of_a_backup_resumes() {
 async fn a_backup_with_an_interrupted_update_is_restored_to_its_last_finished_one() {
     let backup = LENT.copy_of("backup");
     assert_eq!(store_at(&backup).verify().await.unwrap().faults, [""; 0]);
-    let cloud = restored_alone(&backup).await;
+    let copy = TempDir::new().unwrap();
+    store_at(&backup).back_up(store_at(&copy), &|_| ()).await.unwrap();
+    let cloud = restored_alone(&copy).await;
     cloud.call("PUT /v1/devices/tablet", json!({"regions": ["north", "south"]})).await.unwrap();
     assert_syncs_whole(&cloud, &SOUTH_LATER.collect()).await;
 }

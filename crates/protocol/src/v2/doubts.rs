@@ -19,6 +19,10 @@ pub enum Doubt {
     /// Whether its id has a live held capture. Release 0.3.0 ended some that a rollback gave back.
     #[n(1)]
     IsHeld,
+    /// Whether the log proves that it never arrived. It does if it has erased nothing, or if it has an
+    /// earlier add of the request and of that stream, since such a release uploaded in order.
+    #[n(2)]
+    IsMissing,
 }
 
 /// Some of a device's adds to one region.

@@ -16,7 +16,7 @@ const RECORDS: usize = 6000;
 
 fn file_of(origin: &Arc<Origin>) -> Vec<u8> {
     let sections =
-        Bundle::sections(collection(), "r".into(), origin.manifest.clone(), origin.clone());
+        Bundle::sections(collection(), "r".into(), origin.manifest.clone(), None, origin.clone());
     block_on(sections.try_collect::<Vec<_>>()).unwrap().concat()
 }
 

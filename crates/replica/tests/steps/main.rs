@@ -221,7 +221,7 @@ fn a_bundle_seeds_an_empty_or_older_replica_unless_it_is_cut_or_damaged() {
     origin.publish(0..50, 200..260, true);
     let origin = Arc::new(origin);
     let sections =
-        Bundle::sections(collection(), "r".into(), origin.manifest.clone(), origin.clone());
+        Bundle::sections(collection(), "r".into(), origin.manifest.clone(), None, origin.clone());
     let file = block_on(sections.try_collect::<Vec<_>>()).unwrap().concat();
 
     let bundle = Bundle::open(file.clone().into()).unwrap();

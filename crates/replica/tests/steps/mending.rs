@@ -59,7 +59,8 @@ impl Source for OnlyTable<'_> {
 #[test]
 fn a_table_that_another_history_left_staged_is_not_believed() {
     let (ours, other) = (Arc::new(Origin::new(0..3)), Origin::new(100..400));
-    let sections = Bundle::sections(collection(), "r".into(), ours.manifest.clone(), ours.clone());
+    let sections =
+        Bundle::sections(collection(), "r".into(), ours.manifest.clone(), None, ours.clone());
     let file = block_on(sections.try_collect::<Vec<_>>()).unwrap().concat();
     let bundle = Bundle::open(file.into()).unwrap();
     let mut replica = open(&MemoryDisk::new(1));

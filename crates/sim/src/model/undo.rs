@@ -1,7 +1,6 @@
 //! Rolling a region back, and deleting it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::{Batch, Mode, Model, Tag, Write};
 
@@ -83,24 +82,6 @@ impl Model {
             return is_certain.then_some((tag, held));
         }
         Some((None, held))
-    }
-
-    /// A tablet that is short of space keeps an ended capture for its `retention` alone. So the
-    /// rollbacks after the version that it has `acknowledged` may come too late for older ones.
-    pub fn short_of_space(&mut self, tablet: &str, acknowledged: u64, retention: Duration) {
-        for ((rollback, id), held) in &self.uncovered {
-            for &(capture, _) in held {
-                let later = self.writes[id].iter().skip_while(|write| write.0 != capture).skip(1);
-                let mut later = later.map(|(batch, _)| &self.outcomes[batch.0]);
-                let has_expired = later.any(|end| {
-                    *end.versions.start() <= acknowledged && end.made_at.elapsed() > retention
-                });
-                let is_unheard = *self.outcomes[*rollback].versions.start() > acknowledged;
-                if has_expired && is_unheard && self.outcomes[capture.0].is_by(tablet) {
-                    self.outcomes[capture.0].release();
-                }
-            }
-        }
     }
 
     /// The held captures of `id` that the rollbacks among `writes` have given back to their tablet.

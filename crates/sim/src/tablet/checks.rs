@@ -267,7 +267,7 @@ impl Tablet {
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
         self.was_complete = *complete && !is_in_repair;
         self.has_lost_records &= !*complete;
-        let (has_read_error, retention) = (self.has_read_error_struck(), self.retention());
+        let has_read_error = self.has_read_error_struck();
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -276,9 +276,6 @@ impl Tablet {
                 version.is_none_or(|v| v >= *acknowledged),
                 "{name} went back from {acknowledged}"
             );
-            if self.has_been_full {
-                model.short_of_space(name, *acknowledged, retention);
-            }
             *acknowledged = version.unwrap_or(*acknowledged);
             let whole_version = version.filter(|_| *complete);
             let keeper = keeps_writes.then_some(&**name);

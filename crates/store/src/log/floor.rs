@@ -3,6 +3,9 @@
 //! It must never fall, and not every store can compare and swap. So each raise creates the next
 //! of a series of tiny objects that are never removed. Checking the floor is then one `GET` of
 //! the name after the last one known, where a `LIST` would cost ten times as much.
+//!
+//! A lost raise looks just like the loss of the slots below it. So each has a *copy*, which only a
+//! repair reads.
 
 use futures::{StreamExt, stream};
 use object_store::path::Path;
@@ -17,6 +20,7 @@ const PARALLEL_READS: usize = 32;
 pub struct Floor {
     store: Store,
     folder: Path,
+    copies: Path,
     slots: Path,
     known: Mutex<Option<Raise>>,
 }
@@ -30,8 +34,9 @@ struct Raise {
 impl Floor {
     /// The floor of the log in `folder`.
     pub fn new(store: Store, folder: &Path) -> Floor {
-        let (folder, slots) = (folder.clone().join("floors"), folder.clone().join("slots"));
-        Floor { store, folder, slots, known: Mutex::default() }
+        let [folder, copies, slots] =
+            ["floors", "floor-copies", "slots"].map(|name| folder.clone().join(name));
+        Floor { store, folder, copies, slots, known: Mutex::default() }
     }
 
     /// The floor as of some moment during this call.
@@ -46,9 +51,32 @@ impl Floor {
             if newest.floor >= floor {
                 return Ok(());
             }
-            let path = numbered(&self.folder, newest.number + 1);
-            self.store.create_or_get(&path, stored::seal(&floor).0).await?;
+            let [path, copy] =
+                [&self.folder, &self.copies].map(|it| numbered(it, newest.number + 1));
+            let own = stored::seal(&floor).0;
+            // Racing nodes agree by way of the copy. Each vouches for any floor up to its own.
+            let first = self.store.create_or_get(&copy, own.clone()).await?;
+            let is_vouched = stored::open(&copy, &first).is_ok_and(|(it, _): (u64, _)| it <= floor);
+            self.store.create_or_get(&path, if is_vouched { first } else { own }).await?;
         }
+    }
+
+    /// Makes lost raises again from their copies, unless that would leave the log no slot.
+    pub async fn put_back_lost_raises(&self) -> Result<()> {
+        let stored = self.store.list_numbers(&self.folder).await?;
+        let last_slot = self.store.list_numbers(&self.slots).await?.pop().unwrap_or(0);
+        let copied = self.store.list_numbers(&self.copies).await?.into_iter();
+        for number in copied.filter(|number| stored.binary_search(number).is_err()) {
+            match self.store.get_value::<u64>(&numbered(&self.copies, number)).await {
+                Ok(Some(floor)) if floor <= last_slot => {
+                    let path = numbered(&self.folder, number);
+                    self.store.create_or_get(&path, stored::seal(&floor).0).await?;
+                }
+                Ok(_) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     /// Reads every raise back, and lists the faults of those that are damaged.

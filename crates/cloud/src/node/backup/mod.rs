@@ -34,10 +34,9 @@ use objects::Content;
 use parking_lot::Mutex;
 pub(super) use run::UNFINISHED_UPDATE;
 pub(crate) use run::{
-    Reading, check_first_run_finished, check_not_unfinished, discard_unfinished_update,
-    remove_late_writes,
+    Reading, check_expects_no_writes, check_first_run_finished, check_not_unfinished,
 };
-use run::{Run, Update};
+use run::{Run, Update, discard_unfinished_update};
 use settle::Deferred;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};

@@ -24,7 +24,7 @@ pub(in crate::node) const UNFINISHED_UPDATE: &str = "unfinished-update";
 /// The id of the last update that got to its end, or 0 after a first run. It outweighs a mark of
 /// that run, which may land late.
 const LAST_UPDATE: &str = "last-update";
-/// It is in a copy from the failure of an update until the next, or until its restore.
+/// It is in a copy from the failure of an update until the next.
 const LATE_WRITES: &str = "unfinished-writes";
 
 pub(super) enum Run {
@@ -167,7 +167,20 @@ pub(crate) async fn check_not_unfinished(store: &Store) -> Result<()> {
     match Update::read(store).await? {
         Some(_) => Err(Error::Conflict(
             "this store is a backup whose update is unfinished: run the same `cellsync backup` \
-             again, or restore the last finished backup with `cellsync restore --store THIS`"
+             again, or copy the last finished backup with `cellsync backup --store THIS NEW`, and \
+             restore that"
+                .into(),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Refuses to restore a `copy` in which writes of an update may yet land, as one could break a log.
+pub(crate) async fn check_expects_no_writes(copy: &Store) -> Result<()> {
+    match Reading::marks(copy).await?.0 {
+        Some(_) => Err(Error::Conflict(
+            "this backup's last update has not finished, and its writes may still land: copy the \
+             last finished backup with `cellsync backup --store THIS NEW`, and restore that"
                 .into(),
         )),
         None => Ok(()),
@@ -190,7 +203,7 @@ pub(crate) async fn check_first_run_finished(store: &Store) -> Result<()> {
 }
 
 /// Takes a copy back to its last finished backup, if it has an unfinished update.
-pub(crate) async fn discard_unfinished_update(copy: &Store) -> Result<()> {
+pub(super) async fn discard_unfinished_update(copy: &Store) -> Result<()> {
     let Some(Update { last_backup, .. }) = Update::read(copy).await? else { return Ok(()) };
     remove_all_after(copy, &last_backup).await?;
     let mark = Path::from(UNFINISHED_UPDATE);
@@ -219,7 +232,7 @@ async fn ends_before_late_writes(copy: &Store) -> Result<Option<LogEnds>> {
 }
 
 /// Removes what a failed update has left in a `copy`. The caller holds its claim.
-pub(crate) async fn remove_late_writes(copy: &Store) -> Result<()> {
+async fn remove_late_writes(copy: &Store) -> Result<()> {
     let Some(ends) = ends_before_late_writes(copy).await? else { return Ok(()) };
     remove_all_after(copy, &ends).await?;
     let path = Path::from(LATE_WRITES);

@@ -55,6 +55,11 @@ impl Cloud {
         let (mut copies, mut extended) = (BTreeSet::new(), BTreeSet::new());
         for folder in FOLDERS.map(Path::from) {
             let own = self.paths_in(&folder).await?;
+            // These come first, or the slots that they have erased would pass for lost.
+            let logs = own.iter().filter_map(|path| path.as_ref().rsplit_once("/floor-copies/"));
+            for log in BTreeSet::from_iter(logs.map(|(log, _)| Path::from(log))) {
+                Floor::new(self.context.store.clone(), &log).put_back_lost_raises().await?;
+            }
             for path in backup.paths_in(&folder).await? {
                 // A log's floors are listed before its slots.
                 if !own.contains(&path) && self.lacks(&path, &own, backup).await? {
@@ -68,8 +73,9 @@ impl Cloud {
         self.replace_blamed(backup, copies).await?;
         let warning = |log| {
             format!(
-                "the first slots of {log} were taken from the backup. If it was the log's floor that \
-                 was lost, they have erased records: let a node run for a day before the next backup"
+                "the first slots of {log} were taken from the backup. If the log has lost a floor \
+                 that has no copy, as those of release 0.4.0 haven't, they have erased records: let a \
+                 node run for a day before the next backup"
             )
         };
         Ok(extended.into_iter().map(warning).collect())
@@ -210,7 +216,7 @@ fn has_unique_name(path: &Path) -> bool {
     path.starts_with("uploads/") || ["blobs", "staged", "stripes"].into_iter().any(is_in)
 }
 
-/// The log of a `slot` that comes before all of the store's `own`. A lost floor looks just like its loss.
+/// The log of a `slot` that comes before all of the store's `own`. A lost floor with no copy looks just like its loss.
 fn log_that_starts_after(slot: &Path, own: &BTreeSet<Path>) -> Option<String> {
     let (log, _) = slot.as_ref().rsplit_once("/slots/")?;
     let first = numbered(&format!("{log}/slots").into(), 0);

@@ -27,7 +27,7 @@ use futures::FutureExt;
 use mend::unless_damaged;
 use object_store::path::Path;
 
-use super::backup::remove_late_writes;
+use super::backup::check_expects_no_writes;
 use super::side_by_side::all_at_once;
 use super::{Cloud, Command};
 use crate::control::{Control, Edit, TimeFloors};
@@ -89,7 +89,7 @@ impl Cloud {
             return Err(Error::Invalid(format!("above must be less than {MAX_ABOVE}")));
         }
         let store = &self.context.store;
-        remove_late_writes(store).await?;
+        check_expects_no_writes(store).await?;
         self.remove_unfinished_grafts().await?;
         let mut damage = Vec::new();
         if let Some(lost) = lost {

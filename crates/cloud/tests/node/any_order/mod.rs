@@ -5,6 +5,7 @@ mod busy_promotions;
 mod damage;
 mod damaged_logs;
 mod device;
+mod doubts;
 mod limits;
 mod moves;
 mod polls;

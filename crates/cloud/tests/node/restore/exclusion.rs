@@ -264,19 +264,21 @@ async fn the_command_refuses_a_snapshot_on_which_a_node_of_0_3_0_beats() {
     }
 }
 
-/// A known bug: a write that is on its way can't be called back, and the restore knows nothing of it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its chain is broken")]
 async fn a_write_of_an_update_that_has_lost_its_claim_adds_no_slot_past_the_restored_copys_end() {
-    let (node, copy) = ahead_of_backup(10).await;
-    let (link, until) = (Arc::new(copy.link()), tokio::time::Instant::now() + seconds(30));
+    let (node, backup) = ahead_of_backup(10).await;
+    let idle = backup.start_idle().await;
+    let (link, until) = (Arc::new(backup.link()), tokio::time::Instant::now() + seconds(30));
     *link.mishap.lock() = Some(("regions/north/slots", Mishap::Frozen(until)));
     let mut stalled = pin!(node.node.back_up(link));
     timeout(seconds(1), &mut stalled).await.unwrap_err();
-    // As the command does before it restores.
-    copy.objects.delete(&"unfinished-update".into()).await.unwrap();
-    copy.start_idle().await.ok("POST /v1/restore", json!({"accept_loss": true})).await;
+
+    let (in_place, lossy) = (in_folder(&backup).await, json!({"accept_loss": true}));
+    let refusal = at(&in_place).restore(serde_json::from_value(lossy.clone()).unwrap()).await;
+    assert!(refusal.unwrap_err().to_string().contains("may still land"));
+    let copy = backup.backup_by_command(&idle).await;
+    copy.start_idle().await.ok("POST /v1/restore", lossy).await;
     wait(60).await;
-    stalled.await.unwrap_err();
+    _ = stalled.await;
     assert_is_sound_backup(&copy).await;
 }

@@ -27,9 +27,10 @@ async fn a_slot_that_lands_after_an_update_has_failed_leaves_the_last_backup_who
     backup.objects.put(&late.into(), bytes.into()).await.unwrap();
 
     let copy = backup.backup_by_command(&backup.start_idle().await).await;
-    for store in [copy, backup] {
-        assert_eq!(present(&restored_alone(&store).await, "a b c").await, "a");
-    }
+    assert_eq!(present(&restored_alone(&copy).await, "a b c").await, "a");
+    // Another such write could land in the restored log.
+    let in_place = backup.start_idle().await;
+    assert_eq!(in_place.ask("POST /v1/restore", json!({"accept_loss": true})).await.0, 409);
 }
 
 #[tokio::test(start_paused = true)]

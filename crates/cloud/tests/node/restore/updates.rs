@@ -104,7 +104,8 @@ async fn an_update_that_meets_new_damage_leaves_the_last_backup_until_that_is_me
         let copy = last.backup();
         let refusal = node.node.back_up(copy.objects.clone()).await.unwrap_err().to_string();
         assert!(refusal.contains("the last backup stays"), "{folder}: {refusal}");
-        check(&copy.backup(), 8).await;
+        let failed = copy.backup();
+        check(&failed.backup_by_command(&failed.start_idle().await).await, 8).await;
         put_all(Bytes::clone).await;
         node.node.back_up(copy.objects.clone()).await.unwrap();
         check(&copy, 16).await;

@@ -177,9 +177,7 @@ async fn a_full_tablet_gets_back_a_held_capture_whose_rollback_it_hears_of_late(
     hear_late_of_a_rollback_on_a_full_disk(false).await;
 }
 
-/// A known bug: see journal/bugs/open-full-disk-drops-an-ended-capture.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the capture is not back")]
 async fn a_tablet_with_no_room_for_the_news_of_a_rollback_gets_back_its_held_capture() {
     hear_late_of_a_rollback_on_a_full_disk(true).await;
 }

@@ -255,11 +255,41 @@ async fn a_held_capture_is_held_again_though_the_reply_to_its_upload_was_lost() 
     hold_and_lose_replies(1).await;
 }
 
-/// A known issue: see journal/bugs/open-unanswered-held-capture.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has the backup's mode")]
 async fn a_held_capture_is_held_again_though_the_store_was_lost_before_any_reply() {
     hold_and_lose_replies(u32::MAX).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unanswered_capture_stays_held_though_its_tablet_has_heard_of_sharing_since() {
+    for (is_confirmed, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut site = Site::new("share").await;
+        let mut tablet = site.tablet().await;
+        let backup = site.store.fork();
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        tablet.add([100]);
+        let mut has_sent = false;
+        tablet.link.intercept(move |request| {
+            has_sent |= crate::link::carries_writes(request);
+            let is_unheard = has_sent && request.uri().path().ends_with("/upload");
+            if is_unheard { Delivery::ReplyCut(0) } else { Delivery::Passes }
+        });
+        tablet.try_sync(MINUTE).await.unwrap_err();
+        site.call("PUT", "regions/r", json!({"captures": "share"})).await;
+        if is_confirmed {
+            tablet.link.heal();
+        }
+        assert_eq!(tablet.try_sync(MINUTE).await.is_ok(), is_confirmed);
+        if restarts {
+            tablet = tablet.restart(|_, _| {});
+        }
+        lose_store(&mut site, backup).await;
+        tablet.link.heal();
+        tablet.add([101]);
+        tablet.sync().await;
+        assert_eq!(promote(&site, &["t/101"]).await, 0, "a new capture is held");
+        assert_eq!(promote(&site, &["t/100"]).await, 1, "{is_confirmed}, {restarts}");
+    }
 }
 
 async fn hold_and_lose_replies(lost_replies: u32) {

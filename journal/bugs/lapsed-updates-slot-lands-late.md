@@ -13,6 +13,6 @@
 | The restore fills the names that may be in flight | Those are 256 in each log, and a floor may land late too. |
 | A history's name in each slot's name | It is a new format. |
 
-**Tests.** `a_write_of_an_update_that_has_lost_its_claim_adds_no_slot_past_the_restored_copys_end`. Four tests that restored such a backup where it was now restore a copy of it, and require the same content.
+**Tests.** `a_write_of_an_update_that_has_lost_its_claim_adds_no_slot_past_the_restored_copys_end`. Five tests that restored such a backup where it was now restore a copy of it, and require the same content.
 
 **Cost.** An operator who would have left the copy out has to make it.

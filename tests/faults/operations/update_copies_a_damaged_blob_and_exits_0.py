@@ -38,7 +38,8 @@ def main(rig, _):
     print(f"the update exits {status}: {last_line(said)}")
     faults, said = attempt(rig, "verify", "--store", nightly)
     print(f"verify exits {faults}: {said}")
-    status, said = attempt(rig, "restore", "--store", nightly, "--lost-store", live)
+    attempt(rig, "backup", "--store", nightly, rig.dir / "live-2")
+    status, said = attempt(rig, "restore", "--store", rig.dir / "live-2", "--lost-store", live)
     print(f"restore exits {status}: {last_line(said)}")
     return bool(faults or status)
 

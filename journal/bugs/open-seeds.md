@@ -89,3 +89,5 @@ Seed 6019389 showed the same. The refusal is by choice. The simulator already sp
 
 Seed 1314 fails as 1154 did, and `open_seeds.rs` names it. Its tablet has written in 260 opens, and a restore has it send them all again. Each open takes its own date and slots.
 The sync had logged 584 slots when its 120 s ran out, and was still going on. The first sending had taken over 700.
+
+Later changes have moved that history from seed 1314 to seed 142, the only one of 0 to 299 that fails. Its tablet has 260 opens too, and its sync was still logging slots when its time ran out.

@@ -1,6 +1,7 @@
-"""A node whose calendar is an hour fast logs a delete, a tablet applies that, and a snapshot is taken.
-The calendar is set right, the store is lost, and an older backup is restored with `--accept-loss`.
-The tablet captures that key anew. Then the snapshot turns up, and is restored with `--lost-store`.
+"""A node whose calendar is an hour fast logs a delete, a tablet applies that, and a snapshot is
+taken. The calendar is set right, the store is lost, and an older backup is restored with
+`--accept-loss`. The tablet captures that key anew. Then the snapshot turns up, and is restored with
+`--lost-store`.
 
 Only the delete's date says whether the snapshot took it before the lossy restore or after. It seems
 to be the later, so it ends the confirmed capture.

@@ -2,8 +2,8 @@
 backup from before the erasure. That looks like a log that has lost its first slots, so they were
 copied back, with the erased record. Needs faketime.
 
-Right: the repair passes, nothing erased comes back, and the backup can be updated. CONTROL=1 updates
-the backup after the erasure, so that it has the floor.
+Right: the repair passes, nothing erased comes back, and the backup can be updated. CONTROL=1
+updates the backup after the erasure, so that it has the floor.
 """
 
 import os

@@ -1,5 +1,5 @@
-"""A node of 0.4.0 confirms two captures. A snapshot from before them is put back after a reboot, and
-serves before `restore --accept-loss`. The back office deletes one of the ids there.
+"""A node of 0.4.0 confirms two captures. A snapshot from before them is put back after a reboot,
+and serves before `restore --accept-loss`. The back office deletes one of the ids there.
 
 The store's time lags by the snapshot's age, and that node told the tablet no slot's date. So the
 delete seems older than the captures, and their resend undoes it. All calendars are right.

@@ -170,9 +170,6 @@ impl<T: Tablet> Syncer<T> {
         turn.lane().wait(self.link.ready_for_downloads()).await;
         let began = Instant::now();
         let mut outcome = self.download_in(&mut turn, region, held).await;
-        if let Err(Failure::Local(_)) = outcome {
-            region.note_stuck();
-        }
         let first = turn.first_records(region);
         if let Err(failure) = &outcome
             && let Some(order) = self.order_after(region, failure, began, first, budget).await
@@ -380,9 +377,10 @@ impl<T: Tablet> Syncer<T> {
         };
         if is_in_step {
             // No delete waits for this, and settling would let those adds expire.
-            if region.has_doubts(Doubt::IsHeld) {
-                Box::pin(self.ask_about_doubts(region, Doubt::IsHeld, DOUBTS_BYTES, &turn.budget))
-                    .await?;
+            let mut doubts = [Doubt::IsHeld, Doubt::IsMissing].into_iter();
+            if let Some(doubt) = doubts.find(|&doubt| region.has_doubts(doubt)) {
+                Box::pin(self.ask_about_doubts(region, doubt, DOUBTS_BYTES, &turn.budget)).await?;
+                self.tablet.upload_is_due().notify_one();
                 return Ok(Outcome::default());
             }
             region.settle(head, cursor.confirmed, keep_captures);
@@ -485,7 +483,9 @@ impl<T: Tablet> Syncer<T> {
         match &answer {
             Ok(Answer::Reply(reply)) => {
                 self.tablet.note(Contact::Accepted);
-                self.hear(&reply.standing);
+                if self.hear(&reply.standing) && reply.next != Next::Unassigned {
+                    region.note_mode(reply.next_round_ms.is_some());
+                }
                 let next_round = reply.next_round_ms.map(|ms| Duration::from_millis(ms.into()));
                 if self.rounds.lock().learn(region.name(), next_round) {
                     self.tablet.upload_is_due().notify_one();

@@ -80,7 +80,7 @@ impl<T: Tablet> Syncer<T> {
         let affirmed = match self.link.ask(request, read).await {
             // A node of 0.4.0 can't tell, and no upload may wait for one that can.
             Err(failure) if matches!(failure, Failure::Gone) || failure.rejects_request() => {
-                if doubt == Doubt::IsHeld {
+                if doubt != Doubt::IsLogged {
                     region.put_off_doubts();
                     return Ok(());
                 }

@@ -115,6 +115,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/files:
+    post:
+      summary: Saves a file of up to 256 KiB, which stays until the cloud has confirmed it
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: It is durable. A payload can mention its name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name]
+                properties: {name: {$ref: "#/components/schemas/FileName"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/files/want:
+    post:
+      summary: Has files fetched into the cache once the link is free, before those of earlier calls
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [names]
+              properties:
+                names: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/FileName"}}
+            example: {names: [6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85]}
+      responses:
+        "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/files/{name}:
+    get:
+      summary: A file's bytes, or 404 if the device has no sound copy. It never waits on the network
+      parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/FileName"}}]
+      responses:
+        "200":
+          description: The whole file.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/list:
     post:
       summary: A page of the records that match, captures included, with no vector
@@ -271,6 +312,10 @@ paths:
               properties:
                 timeout_s: {type: number, minimum: 0, maximum: 604800, default: 60}
                 max_bytes: {type: integer, minimum: 0, description: "Of bodies, sent and received."}
+                files:
+                  type: boolean
+                  default: false
+                  description: Goes on until every file is confirmed, and every wanted one has been asked for.
             example: {timeout_s: 30}
       responses:
         "200": {$ref: "#/components/responses/Status"}
@@ -296,6 +341,8 @@ components:
               epochs: {type: object, additionalProperties: {type: integer}}
               count: {type: integer, description: "What a search covers, local captures included."}
               pending: {type: integer, description: Local writes that the cloud has yet to confirm.}
+              pending_files: {type: integer, description: Files that the cloud has yet to confirm.}
+              wanted_files: {type: integer, description: "Files that were asked for, and have yet to arrive."}
               complete: {$ref: "#/components/schemas/Complete"}
               busy: {type: boolean, description: Upkeep has work left. Searches are right meanwhile.}
               last_error: {type: [string, "null"]}
@@ -344,6 +391,7 @@ components:
   schemas:
     Vector: {type: array, minItems: 2, maxItems: 4096, items: {type: number, format: float}}
     Payload: {description: "Any JSON of up to 4,096 bytes, or null for none."}
+    FileName: {type: string, pattern: "^[0-9a-f]{64}$", description: The BLAKE3 hash of the file's bytes.}
     Ids:
       type: object
       additionalProperties: false

@@ -203,6 +203,122 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Done"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Stores a file of up to 32 MiB, which the region's tablets can read
+      description: Every call about files answers 409 `no_file_store` on a node that was started without `--files`.
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: It is stored. Storing the same bytes again gives the same name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name]
+                properties: {name: {$ref: "#/components/schemas/FileName"}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: A page of the region's files, by name
+      security: [{key: [read_only]}]
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/FileName"}, description: The last page's `next`.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: Each name once.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files, next]
+                properties:
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, bytes, time, shared]
+                      properties:
+                        name: {$ref: "#/components/schemas/FileName"}
+                        bytes: {type: integer}
+                        time: {type: string, format: date-time, description: When it was last uploaded or shared.}
+                        shared: {type: boolean, description: Whether the region's tablets can read it.}
+                  next: {type: [string, "null"], description: It is null on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/{file}:
+    parameters:
+      - {$ref: "#/components/parameters/region"}
+      - {name: file, in: path, required: true, schema: {$ref: "#/components/schemas/FileName"}}
+    get:
+      summary: A file's bytes, whether or not it is shared
+      description: It answers 404 until the file's tablet has sent it, and 500 if the stored bytes lack their hash.
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: The whole file.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/share:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Lets the region's tablets read files that one of them has sent
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [names]
+              properties: {names: {$ref: "#/components/schemas/FileNames"}}
+            example: {names: [6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85]}
+      responses:
+        "200":
+          description: Each name once. A tablet may have yet to send those that are `missing`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [shared, missing]
+                properties:
+                  shared: {$ref: "#/components/schemas/FileNames"}
+                  missing: {$ref: "#/components/schemas/FileNames"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/delete:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Deletes files for good, either by their `names` or all from `before` a time
+      description: No log remembers it. So a repeat may count fewer, and deletes a file that has been stored again since.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                names: {$ref: "#/components/schemas/FileNames"}
+                before: {type: string, format: date-time, description: It is compared with each file's `time`.}
+                keep_shared: {type: boolean, default: false, description: Deletes only what the office alone can read.}
+                dry_run: {type: boolean, default: false, description: Only counts them.}
+            example: {before: "2020-01-01T00:00:00Z", keep_shared: true}
+      responses:
+        "200":
+          description: How many files it found to delete.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deleted]
+                properties: {deleted: {type: integer}}
+        "202": {$ref: "#/components/responses/Running"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/conflicts:
     parameters: [{$ref: "#/components/parameters/region"}]
     get:
@@ -893,6 +1009,8 @@ components:
                 properties: {code: {type: string}, message: {type: string}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9._-]{0,63}$"}
+    FileName: {type: string, pattern: "^[0-9a-f]{64}$", description: The BLAKE3 hash of the file's bytes.}
+    FileNames: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/FileName"}}
     Regions:
       description: What a device searches. It writes to the first.
       type: array

@@ -21,3 +21,7 @@ printf '%s\n' '{"id": "valve", "vector": [1, 0, 0]}' '{"id": "pump", "vector": [
 CELLSYNC_TOKEN=$("$cellsync" enroll tablet --region plant) "$@" "$work/tablet"
 "$cellsync" export --region plant "$work/export.jsonl"
 grep -F '"id":"tablet/leak","vector":[0.1,0.2,0.9]' "$work/export.jsonl"
+# Each program saves the file "abc".
+"$cellsync" files get --region plant \
+    6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85 "$work/photo"
+[ "$(cat "$work/photo")" = abc ]

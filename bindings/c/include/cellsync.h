@@ -88,8 +88,9 @@ const char *cellsync_version(void);
 // Opens a folder, or creates it, and stores the device in `*device`, or NULL if that fails.
 //
 // `options` has `cloud` (a list of URLs) and `token` for a device that syncs, or `dim` for a plain
-// index. It may have `auto_sync` (true), `metric`, `model`, `seed`, `more_seeds`, `ca_pem` and
-// `plain_http`. The watcher is told, on the calling thread, how much of a seed has been installed.
+// index. It may have `auto_sync` (true), `metric`, `model`, `seed`, `more_seeds`, `ca_pem`,
+// `plain_http` and `file_cache_bytes`. The watcher is told, on the calling thread, how much of a seed
+// has been installed.
 CellsyncCode cellsync_open(const char *folder,
                            const char *options,
                            CellsyncWatcher seed_watcher,
@@ -140,6 +141,7 @@ CellsyncCode cellsync_delete(const CellsyncDevice *device,
 //
 // `request` may have `timeout_s` (60) and `max_bytes`. `cancellation` may be NULL. The watcher runs
 // on the calling thread. A sync that stops early keeps its progress. The answer is the status.
+// With `"files": true` it goes on until every file is confirmed, and every wanted one was asked for.
 CellsyncCode cellsync_sync(const CellsyncDevice *device,
                            const char *request,
                            const CellsyncCancellation *cancellation,
@@ -169,6 +171,29 @@ CellsyncCode cellsync_export(const char *folder, const char *file, char **answer
 
 // Frees the text that a call has stored in `*answer`. NULL is allowed.
 void cellsync_answer_free(char *answer);
+
+// Saves a file of up to 256 KiB, which stays until the cloud has confirmed it. The answer has its
+// `name`, for a payload to mention, once it is durable.
+CellsyncCode cellsync_put_file(const CellsyncDevice *device,
+                               const uint8_t *bytes,
+                               size_t length,
+                               char **answer);
+
+// Reads the file with this `name` into `*bytes` and `*length`, which are for `cellsync_file_free`.
+// It never waits on the network. The answer says whether a sound copy was `found`. If none was, or
+// the call fails, they are NULL and 0.
+CellsyncCode cellsync_file(const CellsyncDevice *device,
+                           const char *name,
+                           uint8_t **bytes,
+                           size_t *length,
+                           char **answer);
+
+// Frees what `cellsync_file` has read, given the same `length`. NULL is allowed.
+void cellsync_file_free(uint8_t *bytes, size_t length);
+
+// Has the files with the `names` of `request` fetched into the cache once the link is free, before
+// those of earlier calls. Up to 10,000 names stay wanted, through restarts too.
+CellsyncCode cellsync_want_files(const CellsyncDevice *device, const char *request, char **answer);
 
 // Makes a cancellation that is not cancelled yet.
 CellsyncCancellation *cellsync_cancellation_new(void);

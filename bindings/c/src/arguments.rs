@@ -40,15 +40,15 @@ pub unsafe fn object<T: DeserializeOwned>(name: &str, pointer: *const c_char) ->
     Ok(value)
 }
 
-/// An array of floats. An empty one may have a null pointer.
-pub unsafe fn floats<'a>(name: &str, pointer: *const f32, length: usize) -> Result<&'a [f32]> {
+/// An array of floats or of bytes. An empty one may have a null pointer.
+pub unsafe fn array<'a, T>(name: &str, pointer: *const T, length: usize) -> Result<&'a [T]> {
     if length == 0 {
         Ok(&[])
     } else if pointer.is_null() {
         Err(null(name))
     } else if !pointer.is_aligned() {
         Err(invalid(name, "is not aligned for floats"))
-    } else if length > isize::MAX as usize / size_of::<f32>() {
+    } else if length > isize::MAX as usize / size_of::<T>() {
         Err(invalid(name, "is longer than any array can be"))
     } else {
         // SAFETY: the caller vouches for the length, and the rest is checked above.

@@ -10,6 +10,7 @@
 
 mod answer;
 mod arguments;
+mod files;
 mod progress;
 mod requests;
 
@@ -20,7 +21,7 @@ use cellsync::{Device, Like, ListRequest, Options, Result, SearchRequest, SyncRe
 use serde_json::json;
 
 use answer::{CellsyncCode, respond};
-use arguments::{floats, invalid, null, object, text};
+use arguments::{array, invalid, null, object, text};
 use progress::{CellsyncCancellation, CellsyncWatcher, watcher_of};
 use requests::{AddRequest, DeleteRequest, OpenRequest};
 
@@ -40,8 +41,9 @@ pub extern "C" fn cellsync_version() -> *const c_char {
 /// Opens a folder, or creates it, and stores the device in `*device`, or NULL if that fails.
 ///
 /// `options` has `cloud` (a list of URLs) and `token` for a device that syncs, or `dim` for a plain
-/// index. It may have `auto_sync` (true), `metric`, `model`, `seed`, `more_seeds`, `ca_pem` and
-/// `plain_http`. The watcher is told, on the calling thread, how much of a seed has been installed.
+/// index. It may have `auto_sync` (true), `metric`, `model`, `seed`, `more_seeds`, `ca_pem`,
+/// `plain_http` and `file_cache_bytes`. The watcher is told, on the calling thread, how much of a seed
+/// has been installed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn cellsync_open(
     folder: *const c_char,
@@ -85,7 +87,7 @@ pub unsafe extern "C" fn cellsync_search(
         respond(answer, || {
             let mut request: SearchRequest<'_> = object("request", request)?;
             if !vector.is_null() || dim > 0 {
-                let vector = floats("vector", vector, dim)?;
+                let vector = array("vector", vector, dim)?;
                 if request.vector.replace(vector.into()).is_some() {
                     return Err(invalid("vector", "is given in the request too"));
                 }
@@ -158,7 +160,7 @@ pub unsafe extern "C" fn cellsync_add(
     unsafe {
         respond(answer, || {
             let request: AddRequest = object("request", request)?;
-            let values = floats("vectors", vectors, count.saturating_mul(dim))?;
+            let values = array("vectors", vectors, count.saturating_mul(dim))?;
             let ids = required(device)?.add(&request.captures(values, dim)?)?;
             Ok(json!({"ids": ids}))
         })
@@ -186,6 +188,7 @@ pub unsafe extern "C" fn cellsync_delete(
 ///
 /// `request` may have `timeout_s` (60) and `max_bytes`. `cancellation` may be NULL. The watcher runs
 /// on the calling thread. A sync that stops early keeps its progress. The answer is the status.
+/// With `"files": true` it goes on until every file is confirmed, and every wanted one was asked for.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn cellsync_sync(
     device: Option<&CellsyncDevice>,
@@ -198,12 +201,14 @@ pub unsafe extern "C" fn cellsync_sync(
     // SAFETY: the caller keeps the header's rules.
     unsafe {
         respond(answer, || {
-            let mut options = object::<SyncRequest>("request", request)?.options()?;
+            let request: SyncRequest = object("request", request)?;
+            let mut options = request.options()?;
             options.watcher = watcher_of(watcher, context);
             if let Some(cancellation) = cancellation {
                 options.cancel = cancellation.0.clone();
             }
-            required(device)?.sync_with(options)
+            let sync = if request.files { Device::sync_files } else { Device::sync_with };
+            sync(required(device)?, options)
         })
     }
 }

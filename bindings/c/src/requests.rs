@@ -24,6 +24,7 @@ pub struct OpenRequest {
     ca_pem: Option<String>,
     /// [`Options::allow_http`] says why this is off by default, and when to turn it on.
     plain_http: bool,
+    file_cache_bytes: Option<u64>,
 }
 
 impl From<OpenRequest> for Options {
@@ -40,6 +41,7 @@ impl From<OpenRequest> for Options {
             more_seeds: request.more_seeds,
             ca_certificate: request.ca_pem.map(String::into_bytes),
             allow_http: request.plain_http,
+            file_cache_bytes: request.file_cache_bytes.unwrap_or(defaults.file_cache_bytes),
             ..defaults
         }
     }
@@ -93,4 +95,11 @@ impl AddRequest {
 #[serde(deny_unknown_fields)]
 pub struct DeleteRequest {
     pub ids: Vec<String>,
+}
+
+/// The files to fetch.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WantRequest {
+    pub names: Vec<String>,
 }

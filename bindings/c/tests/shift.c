@@ -112,6 +112,29 @@ static void sync_and_search(const CellsyncDevice *device) {
     EXPECT(OK, "[{\"value\":\"Übersicht\",\"count\":1}]", cellsync_count(device, "{\"by\": \"kind\"}", &answer));
 }
 
+// The BLAKE3 hashes of "abc" and of nothing.
+#define PHOTO_NAME "6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85"
+#define UNKNOWN_NAME "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262"
+
+static void exchange_files(const CellsyncDevice *device) {
+    uint8_t *bytes;
+    size_t length;
+    EXPECT(OK, PHOTO_NAME, cellsync_put_file(device, (const uint8_t *)"abc", 3, &answer));
+    EXPECT(OK, "{}", cellsync_want_files(device, "{\"names\": [\"" UNKNOWN_NAME "\"]}", &answer));
+    EXPECT(OK, "\"pending_files\":1,\"wanted_files\":1", cellsync_status(device, &answer));
+    EXPECT(OK, "\"pending_files\":0", cellsync_sync(device, "{\"files\": true}", NULL, NULL, NULL, &answer));
+    EXPECT(OK, "\"found\":true", cellsync_file(device, PHOTO_NAME, &bytes, &length, &answer));
+    CHECK(length == 3 && !memcmp(bytes, "abc", 3));
+    cellsync_file_free(bytes, length);
+    EXPECT(OK, "\"found\":false", cellsync_file(device, UNKNOWN_NAME, &bytes, &length, &answer));
+    CHECK(bytes == NULL && length == 0);
+    cellsync_file_free(bytes, length);
+
+    EXPECT(INVALID, "no file's name", cellsync_file(device, "../identity", &bytes, &length, &answer));
+    EXPECT(INVALID, "bytes: must not be NULL", cellsync_file(device, PHOTO_NAME, NULL, &length, &answer));
+    EXPECT(INVALID, "bytes: must not be NULL", cellsync_put_file(device, NULL, 3, &answer));
+}
+
 int main(int argc, char **argv) {
     const char *url = getenv("CELLSYNC_URL"), *token = getenv("CELLSYNC_TOKEN");
     CHECK(argc == 2 && url && token);
@@ -129,6 +152,7 @@ int main(int argc, char **argv) {
 
     EXPECT(OK, "{}", cellsync_open(folder, options, NULL, NULL, &device, &answer));
     sync_and_search(device);
+    exchange_files(device);
     cellsync_device_free(device);
     printf("cellsync %s has synced and searched\n", cellsync_version());
     return 0;

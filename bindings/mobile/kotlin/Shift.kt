@@ -95,6 +95,15 @@ fun main(args: Array<String>) {
         check(device.search(text = "Photo").hits.single().id == own.id)
         val counted = device.count(by = "kind")
         check(counted.count == 3uL && counted.groups == listOf(GroupCount("\"photo\"", 1uL))) { counted }
+
+        val picture = "abc".toByteArray()
+        val name = device.putFile(picture)
+        val unknown = "0".repeat(64)
+        device.wantFiles(listOf(name, unknown))
+        check(device.status().pendingFiles == 1uL && device.status().wantedFiles == 1uL)
+        check(device.sync(MINUTE, files = true).pendingFiles == 0uL)
+        check(device.file(name).contentEquals(picture) && device.file(unknown) == null)
+        refused<CellsyncException.Invalid> { device.putFile(ByteArray(256 * 1024 + 1)) }
         println("synced to ${status.versions}; the nearest record is ${best.id}")
     }
 }

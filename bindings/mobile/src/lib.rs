@@ -148,27 +148,46 @@ impl Device {
         Ok(found?.map(Record::from))
     }
 
+    /// Saves a file of up to 256 KiB durably, and returns its name for a payload to mention. It stays
+    /// until the cloud has confirmed it.
+    pub fn put_file(&self, contents: Vec<u8>) -> Result<String> {
+        Ok(self.0.put_file(&contents)?)
+    }
+
+    /// A file's bytes, if the device has them and they are sound. It never waits on the network.
+    pub fn file(&self, name: String) -> Result<Option<Vec<u8>>> {
+        Ok(self.0.file(&name)?)
+    }
+
+    /// Has files fetched into the cache once the link is free, before those of earlier calls.
+    pub fn want_files(&self, names: Vec<String>) -> Result<()> {
+        Ok(self.0.want_files(&names)?)
+    }
+
     /// How the device stands.
     pub fn status(&self) -> Result<Status> {
         Ok(self.0.status()?.into())
     }
 
     /// Returns once every earlier add is confirmed and the cloud's writes are searchable. If it is
-    /// cancelled or runs out of time or bytes, it throws and keeps what it has done.
-    #[uniffi::method(default(max_bytes = None, cancellation = None, watcher = None))]
+    /// cancelled or runs out of time or bytes, it throws and keeps what it has done. With `files` it
+    /// goes on until every file is confirmed, and every wanted one has been asked for.
+    #[uniffi::method(default(max_bytes = None, cancellation = None, watcher = None, files = false))]
     pub fn sync(
         &self,
         timeout: Duration,
         max_bytes: Option<u64>,
         cancellation: Option<Arc<Cancellation>>,
         watcher: Option<Box<dyn SyncWatcher>>,
+        // `cellsync::SyncRequest::files` says why this is off by default, and when to turn it on.
+        files: bool,
     ) -> Result<Status> {
         let mut options = SyncOptions { max_bytes, ..SyncOptions::within(timeout) };
         if let Some(cancellation) = cancellation {
             options.cancel = cancellation.0.clone();
         }
         options.watcher = watcher.map(watcher_of);
-        Ok(self.0.sync_with(options)?.into())
+        Ok(if files { self.0.sync_files(options)? } else { self.0.sync_with(options)? }.into())
     }
 
     /// Stops background work and frees the folder now, rather than when the object is released.

@@ -57,10 +57,14 @@ pub struct Options {
     /// More files like `seed`, for a device with several regions.
     #[uniffi(default = [])]
     more_seeds: Vec<String>,
+    /// The most bytes that fetched and confirmed files take. The default is 1 GiB.
+    #[uniffi(default = None)]
+    file_cache_bytes: Option<u64>,
 }
 
 impl From<Options> for cellsync::Options {
     fn from(options: Options) -> cellsync::Options {
+        let defaults = cellsync::Options::default();
         cellsync::Options {
             cloud: options.cloud,
             token: options.token,
@@ -72,7 +76,8 @@ impl From<Options> for cellsync::Options {
             more_seeds: options.more_seeds.into_iter().map(Into::into).collect(),
             ca_certificate: options.ca_pem.map(String::into_bytes),
             allow_http: options.plain_http,
-            ..Default::default()
+            file_cache_bytes: options.file_cache_bytes.unwrap_or(defaults.file_cache_bytes),
+            ..defaults
         }
     }
 }
@@ -253,6 +258,10 @@ pub struct Status {
     count: u64,
     /// Local writes that the cloud has yet to confirm.
     pending: u64,
+    /// Files that the cloud has yet to confirm.
+    pending_files: u64,
+    /// Files that were asked for, and have yet to arrive.
+    wanted_files: u64,
     complete: bool,
     /// Whether upkeep has work left. Searches are right meanwhile.
     busy: bool,
@@ -287,6 +296,8 @@ impl From<cellsync::Status> for Status {
             epochs: status.epochs.into_iter().collect(),
             count: status.count,
             pending: status.pending,
+            pending_files: status.pending_files,
+            wanted_files: status.wanted_files,
             complete: status.complete,
             busy: status.busy,
             last_error: status.last_error,

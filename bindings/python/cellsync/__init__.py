@@ -15,6 +15,7 @@ from ._native import (
     Progress,
     Record,
     Status,
+    file_name,
 )
 from .errors import (
     ClosedError,
@@ -54,4 +55,5 @@ __all__ = [
     "StorageError",
     "SyncStoppedError",
     "SyncTimeoutError",
+    "file_name",
 ]

@@ -73,6 +73,13 @@ def as_names(one_or_many: str | Iterable[str]) -> list[str]:
     return [one_or_many] if isinstance(one_or_many, str) else list(one_or_many)
 
 
+def as_bytes(data: object) -> bytes:
+    """A file's contents. A path or an array of pixels would be stored as what no app can show."""
+    if not isinstance(data, bytes | bytearray | memoryview):
+        raise InvalidError(f"a file must be given as bytes, and not as {type(data).__name__}")
+    return bytes(data)
+
+
 def as_regions(regions: str | Iterable[str]) -> list[str]:
     """A device's regions, of which it writes to the first."""
     if isinstance(regions, set | frozenset) and len(regions) > 1:

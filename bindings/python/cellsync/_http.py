@@ -99,6 +99,13 @@ class Connection:
     ) -> dict[str, Any]:
         return self._decode(self._send(method, path, body, request_key=request_key))
 
+    def download(self, path: str) -> bytes:
+        """An answer that is no JSON, and that its caller checks."""
+        response = self._send("GET", path, None)
+        if response.status != 200:
+            self._decode(response)
+        return response.data
+
     def stream(self, path: str) -> urllib3.BaseHTTPResponse:
         response = self._send("GET", path, None, stream=True)
         if response.status != 200:

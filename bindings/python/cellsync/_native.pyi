@@ -19,11 +19,15 @@ __all__ = [
     "Progress",
     "Record",
     "Status",
+    "file_name",
 ]
 
 _Path: TypeAlias = str | PathLike[str]
 
 VERSION: Final[str]
+
+def file_name(data: bytes | bytearray | memoryview) -> str:
+    """The name that a file with these bytes has: their BLAKE3 hash, in hexadecimal."""
 
 @final
 class Device:
@@ -43,6 +47,7 @@ class Device:
         seed_progress: Callable[[Progress], object] | None = None,
         ca: _Path | None = None,
         plain_http: bool = False,
+        file_cache_bytes: int | None = None,
     ) -> Device:
         """Open a folder: with a `token` as a device that syncs, or with a `dim` as a plain index.
 
@@ -122,6 +127,22 @@ class Device:
         """Delete this device's own captures, and return once that is durable."""
 
     def get(self, id: str, *, region: str | None = None) -> Record | None: ...
+    def put_file(self, data: bytes | bytearray | memoryview) -> str:
+        """Save a file of up to 256 KiB durably, and return its name for a payload to mention.
+
+        It stays until the cloud has confirmed it, and then moves to the cache.
+        """
+
+    def file(self, name: str) -> bytes | None:
+        """A file, if the device has it and it is sound. It never waits on the network."""
+
+    def want_files(self, names: str | Iterable[str]) -> None:
+        """Have files fetched once the link is free, before those of earlier calls.
+
+        Up to 10,000 names stay wanted, through restarts too. The cache takes `file_cache_bytes` of
+        `open`, or else 1 GiB.
+        """
+
     def status(self) -> Status: ...
     def sync(
         self,
@@ -130,11 +151,13 @@ class Device:
         max_bytes: int | None = None,
         progress: Callable[[Progress], object] | None = None,
         cancel: Event | None = None,
+        files: bool = False,
     ) -> Status:
         """Return once every earlier add is confirmed and the cloud's writes are searchable.
 
         It retries through cuts. When it runs out of time or bytes, or `cancel` is set, it raises
-        and keeps what it has done. `progress` is called on the calling thread.
+        and keeps what it has done. `progress` is called on the calling thread. With `files` it
+        goes on until every file is confirmed, and every wanted one has been asked for.
         """
 
     def close(self) -> None:
@@ -218,6 +241,10 @@ class Status:
     """How many records a search covers, local captures included."""
     pending: Final[int]
     """Local writes that the cloud has yet to confirm."""
+    pending_files: Final[int]
+    """Files that the cloud has yet to confirm."""
+    wanted_files: Final[int]
+    """Files that were asked for, and have yet to arrive."""
     complete: Final[bool]
     busy: Final[bool]
     """Whether upkeep has work left. Searches are right meanwhile."""

@@ -20,14 +20,18 @@ from urllib.parse import quote, urlencode
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._convert import as_column, as_matrix, as_names, as_regions, as_vector, to_json
+from ._convert import as_bytes, as_column, as_matrix, as_names, as_regions, as_vector, to_json
 from ._enrolments import Roster, enrolment_requests
 from ._http import LAYOUT, Connection, save_stream
+from ._native import file_name
 from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
 _AUDIT_PAGE = 10_000
+_FILES_PAGE = 10_000
+_MAX_FILE_NAMES = 1000
+_MAX_FILE_BYTES = 32 << 20
 _OTHER_FORMATS = re.compile(
     r"\.(7z|arrow|avro|br|bz2|csv|db|duckdb|feather|gz|h5|hdf5|ipc|lz4|mat|np[yz]|ods|orc|parquet"
     r"|pickle|pkl|pq|pth?|rar|safetensors|sqlite|tar|tgz|tsv|[bfi]vecs|xlsx?|xml|xz|zip|zstd?)"
@@ -102,6 +106,25 @@ class Promoted(NamedTuple):
     promoted: list[str]
     skipped: list[str]
     """Those that are deleted, expired, unknown or records already, or have another live capture."""
+
+
+class FileInfo(NamedTuple):
+    """One of a region's files."""
+
+    name: str
+    bytes: int
+    time: datetime
+    """When it was last uploaded or shared."""
+    shared: bool
+    """Whether the region's tablets can read it."""
+
+
+class SharedFiles(NamedTuple):
+    """What became of the files that were to be shared."""
+
+    shared: list[str]
+    missing: list[str]
+    """Those of which the cloud has no sound copy. A tablet may have yet to send them."""
 
 
 class AuditPage(NamedTuple):
@@ -383,6 +406,71 @@ class Cloud:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
         self._http.write("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
+    def put_file(self, region: str, data: bytes | bytearray | memoryview) -> str:
+        """Store a file of up to 32 MiB for the region's tablets, and return its name."""
+        body = as_bytes(data)
+        if len(body) > _MAX_FILE_BYTES:
+            raise InvalidError(f"the file has {len(body)} bytes, which is over 32 MiB")
+        name = file_name(body)
+        if self._http.call_with("POST", _path("regions", region, "files"), body) != {"name": name}:
+            raise CloudError(f"the file {name} was altered on its way")
+        return name
+
+    def file(self, region: str, name: str) -> bytes:
+        """A file, shared or not. It raises `NotFoundError` until its tablet has sent it."""
+        if not re.fullmatch("[0-9a-f]{64}", name):
+            raise InvalidError(f"{name[:80]!r} is no file's name")
+        data = self._http.download(_path("regions", region, "files", name))
+        if file_name(data) != name:
+            raise CloudError(f"the file {name} was altered on its way")
+        return data
+
+    def share_files(self, region: str, names: str | Iterable[str]) -> SharedFiles:
+        """Let the region's tablets read files that one of them has sent."""
+        path, outcome = _path("regions", region, "files", "share"), SharedFiles([], [])
+        for some in _batches_of_files(names):
+            answer = self._http.call_for("shared", "POST", path, names=some)
+            outcome.shared.extend(answer["shared"])
+            outcome.missing.extend(answer["missing"])
+        return outcome
+
+    def files(self, region: str) -> Iterator[FileInfo]:
+        """The region's files, by name. They are fetched a page at a time."""
+        query: dict[str, object] = {"limit": _FILES_PAGE}
+        while query.get("after", "") is not None:
+            path = f"{_path('regions', region, 'files')}?{urlencode(query)}"
+            page = self._http.call_for("files", "GET", path)
+            for one in page["files"]:
+                yield FileInfo(one["name"], one["bytes"], _time(one["time"]), one["shared"])
+            query["after"] = page["next"]
+
+    # `keep_shared` and `dry_run`: crates/admin/src/files.rs says why they are off by default.
+    def delete_files(
+        self,
+        region: str,
+        names: str | Iterable[str] | None = None,
+        *,
+        before: datetime | None = None,
+        keep_shared: bool = False,
+        dry_run: bool = False,
+    ) -> int:
+        """Delete files for good, by their `names` or all from `before` a time. Return how many."""
+        if (names is None) == (before is None):
+            raise InvalidError("give either names or before")
+        asked: list[dict[str, object]] = []
+        if names is not None:
+            asked += [{"names": some} for some in _batches_of_files(names)]
+        if before is not None:
+            asked.append({"before": before.astimezone().isoformat()})
+        path = _path("regions", region, "files", "delete")
+        answers = (
+            self._http.call_for(
+                "deleted", "POST", path, keep_shared=keep_shared, dry_run=dry_run, **which
+            )
+            for which in asked
+        )
+        return sum(answer["deleted"] for answer in answers)
+
     def export(self, region: str, file: str | os.PathLike[str]) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made.
 
@@ -562,6 +650,11 @@ def _query(
 def _path(*segments: str) -> str:
     # The dots too, or the ids "." and ".." would be taken for steps in the path.
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+
+
+def _batches_of_files(names: str | Iterable[str]) -> list[list[str]]:
+    distinct = list(dict.fromkeys(as_names(names)))
+    return [distinct[at : at + _MAX_FILE_NAMES] for at in range(0, len(distinct), _MAX_FILE_NAMES)]
 
 
 def _position(cursor: str) -> int:

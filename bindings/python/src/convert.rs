@@ -91,3 +91,8 @@ pub fn strings(given: &Bound<'_, PyAny>) -> PyResult<Vec<String>> {
     }
     in_python!(given.py(), as_names(given,)).extract()
 }
+
+/// A file's contents, which no other thread can change.
+pub fn bytes<'py>(given: &Bound<'py, PyAny>) -> PyResult<Bound<'py, pyo3::types::PyBytes>> {
+    Ok(in_python!(given.py(), as_bytes(given,)).cast_into()?)
+}

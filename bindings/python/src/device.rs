@@ -12,7 +12,7 @@ use cellsync::{
 };
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
+use pyo3::types::{PyBytes, PyTuple};
 
 use crate::answers::{Counted, Exported, Found, Page, Record, Status};
 use crate::callback::report;
@@ -61,7 +61,7 @@ impl Device {
     #[staticmethod]
     #[pyo3(signature = (
         folder, *, cloud=None, token=None, auto_sync=true, dim=None, metric=None, model=None,
-        seed=None, seed_progress=None, ca=None, plain_http=false,
+        seed=None, seed_progress=None, ca=None, plain_http=false, file_cache_bytes=None,
     ))]
     #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn open(
@@ -81,10 +81,12 @@ impl Device {
         // journal/bugs/tls-on-a-brief-link.md. Turn it on only on a private network, behind a proxy
         // that ends TLS.
         plain_http: bool,
+        file_cache_bytes: Option<u64>,
     ) -> PyResult<Device> {
         let urls = cloud.as_ref().map(strings).transpose()?.unwrap_or_default();
         let metric = metric.map(|name| serde_json::from_value(name.into())).transpose();
         let interrupt = Arc::new(OnceLock::new());
+        let defaults = Options::default();
         let options = Options {
             cloud: urls
                 .iter()
@@ -100,7 +102,8 @@ impl Device {
             allow_http: plain_http,
             more_seeds: seed.as_ref().map(paths).transpose()?.unwrap_or_default(),
             seed_watcher: seed_progress.map(|callback| watcher(callback, interrupt.clone())),
-            ..Options::default()
+            file_cache_bytes: file_cache_bytes.unwrap_or(defaults.file_cache_bytes),
+            ..defaults
         };
         let opened = py.detach(|| cellsync::Device::open(folder, options));
         if let Some(interrupt) = interrupt.get() {
@@ -240,15 +243,33 @@ impl Device {
         record.map(|record| Record::new(py, record)).transpose()
     }
 
+    /// Saves a file durably, and returns its name.
+    fn put_file(&self, data: &Bound<'_, PyAny>) -> PyResult<String> {
+        let bytes = convert::bytes(data)?;
+        let bytes = bytes.as_bytes();
+        self.call(data.py(), |device| device.put_file(bytes))
+    }
+
+    /// A file's bytes, or None. It never waits on the network.
+    fn file<'py>(&self, py: Python<'py>, name: &str) -> PyResult<Option<Bound<'py, PyBytes>>> {
+        Ok(self.call(py, |device| device.file(name))?.map(|bytes| PyBytes::new(py, &bytes)))
+    }
+
+    /// Has files fetched into the cache once the link is free.
+    fn want_files(&self, py: Python<'_>, names: &Bound<'_, PyAny>) -> PyResult<()> {
+        let names = strings(names)?;
+        self.call(py, |device| device.want_files(&names))
+    }
+
     /// How the device stands.
     fn status(&self, py: Python<'_>) -> PyResult<Status> {
         self.call(py, cellsync::Device::status).map(Status::from)
     }
 
     /// Returns once every earlier add is confirmed and the cloud's writes are searchable.
-    #[pyo3(signature = (timeout_s=Some(600.0), *, max_bytes=None, progress=None, cancel=None))]
+    #[pyo3(signature = (timeout_s=Some(600.0), *, max_bytes=None, progress=None, cancel=None, files=false))]
     #[pyo3(
-        text_signature = "($self, timeout_s=600.0, *, max_bytes=None, progress=None, cancel=None)"
+        text_signature = "($self, timeout_s=600.0, *, max_bytes=None, progress=None, cancel=None, files=False)"
     )]
     fn sync(
         &self,
@@ -257,12 +278,17 @@ impl Device {
         max_bytes: Option<u64>,
         progress: Option<Bound<'_, PyAny>>,
         cancel: Option<Bound<'_, PyAny>>,
+        // `cellsync::SyncRequest::files` says why this is off by default, and when to turn it on.
+        files: bool,
     ) -> PyResult<Status> {
         let timeout_s = timeout_s.filter(|&seconds| seconds != f64::INFINITY);
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
         let timeout = timeout.map_err(|error| invalid(format!("timeout_s: {error}")))?;
         let options = SyncOptions { timeout, max_bytes, ..SyncOptions::default() };
-        crate::sync::sync(py, self.own()?, options, progress, cancel).map(Status::from)
+        let device = self.own()?;
+        let sync =
+            |options| if files { device.sync_files(options) } else { device.sync_with(options) };
+        crate::sync::sync(py, sync, options, progress, cancel).map(Status::from)
     }
 
     /// Stops background work and frees the folder. Nothing is lost without it.
@@ -299,6 +325,14 @@ fn watcher(callback: Py<PyAny>, interrupt: Arc<OnceLock<PyErr>>) -> cellsync::Wa
             Err(error) => _ = interrupt.set(error),
         });
     })
+}
+
+/// The name that a file with these bytes has.
+#[pyfunction]
+pub fn file_name(data: &Bound<'_, PyAny>) -> PyResult<String> {
+    let bytes = convert::bytes(data)?;
+    let bytes = bytes.as_bytes();
+    Ok(data.py().detach(|| cellsync::FileName::of(bytes).to_string()))
 }
 
 fn read_ca(path: PathBuf) -> PyResult<Vec<u8>> {

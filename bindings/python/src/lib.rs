@@ -12,7 +12,7 @@ mod _native {
     #[pymodule_export]
     use crate::answers::{Conflict, Counted, Exported, Found, Page, Progress, Record, Status};
     #[pymodule_export]
-    use crate::device::Device;
+    use crate::device::{Device, file_name};
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

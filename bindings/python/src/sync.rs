@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use cellsync::{Device, Progress, Status, SyncOptions};
+use cellsync::{Progress, Status, SyncOptions};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
 
@@ -25,7 +25,7 @@ enum Event {
 /// exception from either stops the sync and reaches the caller.
 pub fn sync(
     py: Python<'_>,
-    device: &Device,
+    run: impl FnOnce(SyncOptions) -> cellsync::Result<Status> + Send,
     mut options: SyncOptions,
     progress: Option<Bound<'_, PyAny>>,
     cancel: Option<Bound<'_, PyAny>>,
@@ -38,8 +38,7 @@ pub fn sync(
     }
     let stop = options.cancel.clone();
     thread::scope(|scope| {
-        let worker =
-            scope.spawn(move || _ = sender.send(Event::Done(device.sync_with(options).into())));
+        let worker = scope.spawn(move || _ = sender.send(Event::Done(run(options).into())));
         let mut follow = || loop {
             py.check_signals()?;
             if let Some(event) = &cancel

@@ -20,6 +20,9 @@ pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables
     #[arg(long, value_name = "DIR_OR_URL", default_value = "cellsync-store")]
     store: String,
+    /// Another folder or s3://BUCKET/PREFIX, for photos and manuals; the same on every node
+    #[arg(long, value_name = "DIR_OR_URL")]
+    files: Option<String>,
     /// Begin a cloud if the store has none; needed off loopback, and only at the very first start
     // Off by default, as a volume that isn't mounted looks like a new store. Turn it on for a
     // cloud's first start. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
@@ -124,6 +127,7 @@ impl Args {
             admin_key: given_or_saved_key(ADMIN_KEY, &self.cache.join("admin.key"))?,
             tuning: self.tuning(),
             store: self.store,
+            files: self.files,
             instance_credentials: self.access.instance_credentials,
             new_cloud: self.new_cloud,
             listen: self.listen,

@@ -22,7 +22,7 @@ const STOP_GRACE: Duration = Duration::from_secs(20);
 #[command(after_help = "The nodes stop when this command does; it goes on if some of them die. \
     The admin key is CELLSYNC_ADMIN_KEY, or else is generated and saved as DIR/admin.key.")]
 pub struct Args {
-    /// A folder for the store and the nodes' caches
+    /// A folder for the store, the files and the nodes' caches
     #[arg(long)]
     dir: PathBuf,
     /// How many nodes
@@ -75,7 +75,9 @@ impl Args {
         let key = given_or_saved_key(ADMIN_KEY, &self.dir.join("admin.key"))?;
         let start = async |number| {
             let port = self.first_port.map_or(0, |first| first + number);
-            Node::start(&mut Node::command(&self.dir, number, port, &key)?).await
+            let mut command = Node::command(&self.dir, number, port, &key)?;
+            Node::start(command.arg("--files").arg(std::path::absolute(self.dir.join("files"))?))
+                .await
         };
         let mut nodes = tokio::select! {
             nodes = futures::future::try_join_all((0..self.nodes).map(start)) => nodes?,

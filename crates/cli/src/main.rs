@@ -12,6 +12,7 @@ mod download;
 mod enroll;
 mod eval;
 mod export;
+mod files;
 mod import;
 mod input;
 mod records;
@@ -67,6 +68,8 @@ enum Command {
     Conflicts(records::Conflicts),
     /// Let the captures before a cursor expire
     Ack(records::Ack),
+    /// Store, get, share, list and delete a region's photos and manuals
+    Files(files::Args),
     /// Enrol a device and print its token, or enrol all those of a CSV file
     Enroll(enroll::Args),
     /// Give a device other regions
@@ -122,6 +125,7 @@ impl Command {
             Command::Lookup(args) => run(args.run()),
             Command::Conflicts(args) => run(args.run()),
             Command::Ack(args) => run(args.run()),
+            Command::Files(args) => run(args.run()),
             Command::Audit(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),
             Command::Reassign(args) => run(args.run()),

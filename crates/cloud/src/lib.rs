@@ -11,6 +11,7 @@
 //! | `control` | the log of the collection, devices and keys |
 //! | `cluster` | which nodes are alive, and which writes each region |
 //! | `node` | all of the above as one node, with its duties |
+//! | `file_store` | photos and manuals, which are kept outside every log |
 //! | `socket` | a client's connection, which can gather an upload before it is read |
 //! | `http` | its routes, whose JSON bodies and client are in [`api`] |
 //! | `serve` | a node as a process: sockets and TLS |
@@ -19,6 +20,7 @@ mod admission;
 mod audit;
 mod cluster;
 mod control;
+mod file_store;
 mod http;
 mod node;
 mod requests;
@@ -30,5 +32,6 @@ pub use cellsync_admin::{Client, ClientError, ImportPart};
 pub use cellsync_store::context::{PublishTuning, Tuning};
 pub use cellsync_store::{Error, Result};
 pub use cluster::{NoPeers, Peers};
+pub use file_store::FileStore;
 pub use node::{Node, NodeParts};
 pub use serve::{Config, StoreAt, Tls, serve};

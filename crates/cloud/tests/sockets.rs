@@ -73,6 +73,7 @@ impl Site {
 
     fn config(&self, listen: &str, cache: &str, tls: Tls) -> Config {
         Config {
+            files: None,
             store: self.store.clone(),
             instance_credentials: false,
             new_cloud: false,

@@ -37,6 +37,9 @@ pub struct Args {
     /// A file from `cellsync bundle`, installed before the device answers; repeat it for more regions
     #[arg(long, value_name = "FILE")]
     seed: Vec<PathBuf>,
+    /// The most that fetched and confirmed files take on the disk
+    #[arg(long, value_name = "MB", default_value_t = Options::default().file_cache_bytes >> 20)]
+    file_cache_mb: u64,
     /// Values in a vector; with a token it is only checked
     #[arg(long, value_name = "N")]
     dim: Option<usize>,
@@ -72,6 +75,7 @@ impl Args {
             allow_http: self.plain_http,
             more_seeds: self.seed,
             seed_watcher: Some(show_opening()),
+            file_cache_bytes: self.file_cache_mb.saturating_mul(1 << 20),
             ..Options::default()
         };
         if options.token.is_some() && options.cloud.is_empty() {

@@ -103,6 +103,10 @@ pub struct Status {
     pub count: u64,
     /// Local writes that the cloud has yet to confirm, including those that it refused.
     pub pending: u64,
+    /// Files that the cloud has yet to confirm.
+    pub pending_files: u64,
+    /// Files that were asked for, and have yet to arrive.
+    pub wanted_files: u64,
     /// False during a first download or a repair, when records may be missing.
     pub complete: bool,
     /// Whether upkeep has work left. Searches are right meanwhile.

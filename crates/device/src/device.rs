@@ -96,6 +96,7 @@ impl Device {
         if options.auto_sync {
             runtime.spawn(supervise(engine.clone(), |engine| engine.upload_forever().boxed()));
             runtime.spawn(supervise(engine.clone(), |engine| engine.download_forever().boxed()));
+            runtime.spawn(supervise(engine.clone(), |engine| engine.move_files_forever().boxed()));
         }
         let closed = closing.clone().cancelled_owned();
         let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
@@ -168,6 +169,23 @@ impl Device {
         self.with(|engine| engine.count(request))
     }
 
+    /// Saves a file of up to [`crate::MAX_TABLET_FILE_BYTES`], and returns its name for a payload to
+    /// mention. From then on it survives a crash, and stays until the cloud has confirmed it.
+    pub fn put_file(&self, bytes: &[u8]) -> Result<String> {
+        self.with(|engine| engine.put_file(bytes))
+    }
+
+    /// A file's bytes, if the device has them and they are sound. It never waits for the network.
+    pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.with(|engine| engine.file(name))
+    }
+
+    /// Has files fetched into the cache once the link is free, before those of earlier calls. A name
+    /// stays wanted through restarts, until one of the device's regions shares its file.
+    pub fn want_files(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.with(|engine| engine.want_files(names))
+    }
+
     /// How the device stands.
     pub fn status(&self) -> Result<Status> {
         self.with(|engine| Ok(engine.status()))
@@ -186,14 +204,33 @@ impl Device {
 
     /// [`Device::sync_with`] for any async runtime. The work runs on the device's own threads, and
     /// stops if the future is dropped. The watcher runs in the future.
-    pub async fn sync_async(&self, mut options: SyncOptions) -> Result<Status> {
+    pub async fn sync_async(&self, options: SyncOptions) -> Result<Status> {
+        self.run_sync(options, |engine, options| engine.sync(options).boxed()).await
+    }
+
+    /// A [`Device::sync_with`] that goes on until the cloud has confirmed every file, and has been asked
+    /// for every wanted one. With `auto_sync`, files also move without it.
+    pub fn sync_files(&self, options: SyncOptions) -> Result<Status> {
+        block_on(tokio::task::unconstrained(self.sync_files_async(options)))
+    }
+
+    /// [`Device::sync_files`] for any async runtime.
+    pub async fn sync_files_async(&self, options: SyncOptions) -> Result<Status> {
+        self.run_sync(options, |engine, options| engine.sync_files(options).boxed()).await
+    }
+
+    async fn run_sync(
+        &self,
+        mut options: SyncOptions,
+        sync: fn(&Engine, SyncOptions) -> BoxFuture<'_, Result<Status>>,
+    ) -> Result<Status> {
         // On the device's own thread, a watcher that closes or syncs would wait for itself.
         // Only the newest report waits for it, so that a slow one can't fall ever further behind.
         let (sender, mut reports) = watch::channel(Default::default());
         let relay: Watcher = Arc::new(move |progress| _ = sender.send(progress));
         let watcher = options.watcher.as_mut().map(|watcher| std::mem::replace(watcher, relay));
         let engine = self.with(|engine| Ok(engine.clone()))?;
-        let task = self.runtime.spawn(async move { engine.sync(options).await });
+        let task = self.runtime.spawn(async move { sync(&engine, options).await });
         let task = AbortOnDropHandle::new(task);
         while let Some(watcher) = &watcher
             && reports.changed().await.is_ok()

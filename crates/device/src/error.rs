@@ -90,6 +90,9 @@ pub enum Error {
         /// The cloud's reason.
         reason: String,
     },
+    /// The cloud doesn't take or serve files now. They wait on the device.
+    #[error("{0}")]
+    FilesRefused(String),
     /// A sync ran out of time. Its progress is kept.
     #[error("the sync timed out{}", cause.as_ref().map_or(String::new(), |c| format!(": {c}")))]
     Timeout {
@@ -158,7 +161,10 @@ impl Error {
             Error::Io(_) | Error::Damaged(_) => ErrorKind::Storage,
             Error::Timeout { .. } => ErrorKind::Timeout,
             Error::Budget | Error::Cancelled => ErrorKind::Stopped,
-            Error::Unauthorized(_) | Error::Forked(_) | Error::Refused { .. } => ErrorKind::Cloud,
+            Error::Unauthorized(_)
+            | Error::Forked(_)
+            | Error::Refused { .. }
+            | Error::FilesRefused(_) => ErrorKind::Cloud,
         }
     }
 }
@@ -194,6 +200,16 @@ impl From<cellsync_sync::Error> for Error {
                     error.downcast().map_or_else(|e| Error::Io(io::Error::other(e)), |e| *e)
                 }
             },
+        }
+    }
+}
+
+impl From<cellsync_sync::FileSyncError> for Error {
+    fn from(error: cellsync_sync::FileSyncError) -> Error {
+        match error {
+            cellsync_sync::FileSyncError::Refused(cause) => Error::FilesRefused(cause),
+            cellsync_sync::FileSyncError::Damaged(cause) => Error::Damaged(cause),
+            cellsync_sync::FileSyncError::Sync(error) => error.into(),
         }
     }
 }

@@ -48,6 +48,12 @@ impl ListRequest {
 pub struct SyncRequest {
     timeout_s: Option<f64>,
     max_bytes: Option<u64>,
+    /// Whether it is a [`crate::Device::sync_files`].
+    // Off by default, as files may take hours, which no caller that waits for a version should. It
+    // has no gain to measure. Turn it on with `auto_sync` off, or before a tablet is handed in. See
+    // journal/files.md.
+    #[serde(default)]
+    pub files: bool,
 }
 
 impl SyncRequest {

@@ -24,6 +24,7 @@ mod disk;
 mod double_write;
 mod engine;
 mod error;
+mod file_folder;
 mod files;
 mod identity;
 mod journal;
@@ -55,6 +56,7 @@ pub use cellsync_index::{
     CountRequest, Filter, Like, MAX_COUNT_GROUPS, MAX_K, MAX_PAGED_HITS, SearchRequest,
 };
 pub use cellsync_protocol::Collection;
+pub use cellsync_protocol::files::{FileName, MAX_TABLET_FILE_BYTES};
 pub use cellsync_replica::Bundle;
 pub use cellsync_sync::{
     Body, HttpTransport, Progress, SyncOptions, Transport, UploadPiece, UploadPieces, Watcher,
@@ -62,6 +64,7 @@ pub use cellsync_sync::{
 pub use device::Device;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind, Result};
+pub use file_folder::MAX_WANTED_FILES;
 pub use json_requests::{ListRequest, SyncRequest};
 pub use options::{Options, Tuning};
 pub use requests::{Capture, List, MAX_LIST, Scope, Search};

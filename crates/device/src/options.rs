@@ -37,6 +37,8 @@ pub struct Options {
     pub more_seeds: Vec<PathBuf>,
     /// Is told the counts as each of those is installed, which may take a minute.
     pub seed_watcher: Option<Watcher>,
+    /// The most bytes that fetched and confirmed files take. The default is 1 GiB.
+    pub file_cache_bytes: u64,
     /// Sizes and times that apps rarely change.
     pub tuning: Tuning,
 }
@@ -67,6 +69,7 @@ impl Default for Options {
             seed: None,
             more_seeds: Vec::new(),
             seed_watcher: None,
+            file_cache_bytes: 1 << 30,
             tuning: Tuning::default(),
         }
     }

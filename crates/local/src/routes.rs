@@ -10,10 +10,12 @@ use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Query, Request, State};
 use axum::http::StatusCode;
-use axum::response::Response;
+use axum::http::header::{CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use cellsync::{
-    Capture, Counted, Device, ErrorKind, ListRequest, Page, Record, Status, SyncRequest,
+    Capture, Counted, Device, ErrorKind, ListRequest, MAX_TABLET_FILE_BYTES, Page, Record, Status,
+    SyncRequest,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -35,6 +37,8 @@ const LEAST_WRITE_BYTES: u32 = WRITE_BYTES / 64;
 /// What a write with no `Content-Length` counts for.
 const UNDECLARED_WRITE_BYTES: u32 = WRITE_BYTES / 4;
 const MAX_SYNC_BYTES: usize = 1 << 10;
+/// How many files are read at once. Each may have 32 MiB.
+const FILE_READS: usize = 4;
 
 type Answer<T> = Result<Json<T>, ApiError>;
 
@@ -42,6 +46,7 @@ struct Local {
     device: Arc<Device>,
     key: Key,
     writes: Semaphore,
+    file_reads: Semaphore,
 }
 
 /// The routes of a device that is open and ready. All but `/healthz` need `key`.
@@ -55,9 +60,17 @@ pub fn device_router(device: Arc<Device>, key: Key) -> Router {
         .route("/v1/delete", post(delete))
         .route("/v1/sync", post(sync))
         .route("/v1/status", get(status))
+        .route("/v1/files", post(put_file))
+        .route("/v1/files/want", post(want_files))
+        .route("/v1/files/{name}", get(file))
         .route("/v1/records/{*id}", get(record));
     let writes = Semaphore::new(WRITE_BYTES as usize);
-    with_json_errors(routes).with_state(Arc::new(Local { device, key, writes }))
+    with_json_errors(routes).with_state(Arc::new(Local {
+        device,
+        key,
+        writes,
+        file_reads: Semaphore::new(FILE_READS),
+    }))
 }
 
 /// A request that carried the key, and no query parameter. It is an extractor because middleware
@@ -191,7 +204,49 @@ async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {
     let asked: SyncRequest =
         parse_optional(&read_body(request.into_body(), MAX_SYNC_BYTES).await?)?;
     let options = asked.options().map_err(api_error)?;
-    Ok(Json(local.device.sync_async(options).await.map_err(api_error)?))
+    let outcome = match asked.files {
+        true => local.device.sync_files_async(options).await,
+        false => local.device.sync_async(options).await,
+    };
+    Ok(Json(outcome.map_err(api_error)?))
+}
+
+async fn put_file(Allowed(local, request): Allowed) -> Answer<Value> {
+    let _turn = local.writes.acquire_many(LEAST_WRITE_BYTES).await.map_err(ApiError::internal)?;
+    let bytes = read_body(request.into_body(), MAX_TABLET_FILE_BYTES).await?;
+    off_thread(&local, move |device| {
+        Ok(json!({"name": device.put_file(&bytes).map_err(api_error)?}))
+    })
+    .await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Want {
+    #[serde(deserialize_with = "counted")]
+    names: Vec<String>,
+}
+
+async fn want_files(Allowed(local, request): Allowed) -> Answer<Value> {
+    write(&local, request.into_body(), |device, Want { names }| {
+        device.want_files(&names).map_err(api_error)?;
+        Ok(json!({}))
+    })
+    .await
+}
+
+async fn file(Allowed(local, request): Allowed) -> Result<Response, ApiError> {
+    let (mut parts, body) = request.into_parts();
+    check_no_fields(body).await?;
+    let Path(name) = Path::<String>::from_request_parts(&mut parts, &()).await?;
+    let _turn = local.file_reads.acquire().await.map_err(ApiError::internal)?;
+    let Json(bytes) = off_thread(&local, move |device| {
+        let missing = || ApiError::not_found(format!("this device doesn't have the file {name}"));
+        device.file(&name).map_err(api_error)?.ok_or_else(missing)
+    })
+    .await?;
+    let headers = [(CONTENT_TYPE, "application/octet-stream"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
+    Ok((headers, bytes).into_response())
 }
 
 async fn status(Allowed(local, request): Allowed) -> Answer<Status> {

@@ -11,6 +11,7 @@ mod deferred;
 mod envelope;
 mod export;
 mod fetch;
+pub mod files;
 mod floats;
 pub mod json_text;
 mod manifest;

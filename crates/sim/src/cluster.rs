@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cellsync_cloud::{Node, NodeParts, PublishTuning, Tuning};
+use cellsync_cloud::{FileStore, Node, NodeParts, PublishTuning, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
@@ -23,6 +23,7 @@ use crate::world::{ADMIN_KEY, REGIONS, World};
 pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
+    files: Arc<InMemory>,
     machines: Vec<Machine>,
     backup: Option<(InMemory, StoreBackup)>,
     tuning: Tuning,
@@ -72,7 +73,8 @@ impl Cluster {
             },
             ..Tuning::tiny()
         };
-        Cluster { world: world.clone(), objects: Arc::default(), machines, backup: None, tuning }
+        let (objects, files) = Default::default();
+        Cluster { world: world.clone(), objects, files, machines, backup: None, tuning }
     }
 
     /// Injects faults until their period ends.
@@ -206,13 +208,18 @@ impl Cluster {
         sim.trace(format_args!("{url} starts"));
         let host = Host::simulated(machine.disk.clone(), sim.seed());
         let network = world.network.clone();
-        let node = Node::start(NodeParts {
-            store: Arc::new(FaultyStore {
-                objects: self.objects.clone(),
+        let faulty = |objects: &Arc<InMemory>| {
+            let (sim, outage) = (sim.clone(), machine.store_outage.clone());
+            Arc::new(FaultyStore {
+                objects: objects.clone(),
                 sim,
                 process: process.clone(),
-                outage: machine.store_outage.clone(),
-            }),
+                outage,
+            })
+        };
+        let files = FileStore::new(faulty(&self.files), true, &self.tuning);
+        let node = Node::start(NodeParts {
+            store: faulty(&self.objects),
             host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),
             admin_key: ADMIN_KEY.parse()?,
@@ -221,7 +228,7 @@ impl Cluster {
             tuning: self.tuning.clone(),
         });
         let node = node.await?;
-        world.network.listen(&machine.url, node.router(), &process);
+        world.network.listen(&machine.url, node.router_with(Some(files)), &process);
         process.spawn(node.background());
         machine.running = Some((node, process));
         Ok(())

@@ -29,7 +29,8 @@ use world::World;
 
 /// In virtual time. A run that takes longer is stuck.
 const TIME_LIMIT: Duration = Duration::from_secs(1800);
-/// Of this many seeds, one goes on to mix an operator's commands in a new cloud, and one to race writers.
+/// Of this many seeds, one goes on to mix an operator's commands in a new cloud, one to exchange files,
+/// and one to race writers.
 const SEQUEL_CYCLE: u64 = 4;
 
 /// How a run went.
@@ -60,15 +61,18 @@ pub fn simulate(seed: u64, mix: &Mix) -> Report {
     });
 
     let mut report = play(|| World::new(seed, mix), async |run| run.play().await);
-    let sequel = match seed % SEQUEL_CYCLE {
-        0 => Some(Fault::OperationsMixed),
-        2 => Some(Fault::WritersRaced),
-        _ => None,
+    let sequel = seed % SEQUEL_CYCLE;
+    let has_sequel = match sequel {
+        0 => !mix.without.contains(&Fault::OperationsMixed),
+        1 => true,
+        2 => !mix.without.contains(&Fault::WritersRaced),
+        _ => false,
     };
-    if let Some(sequel) = sequel.filter(|it| report.verdict.is_ok() && !mix.without.contains(it)) {
+    if has_sequel && report.verdict.is_ok() {
         let world = || World::with_long_memory(!seed, mix);
         let Report { verdict, tally, trace } = play(world, async |run| match sequel {
-            Fault::OperationsMixed => run.mix_operations().await,
+            0 => run.mix_operations().await,
+            1 => run.exchange_files().await,
             _ => run.race_writers().await,
         });
         tally.into_iter().for_each(|(fault, n)| *report.tally.entry(fault).or_default() += n);

@@ -13,6 +13,7 @@ mod decide;
 mod download;
 mod error;
 mod failure;
+mod files;
 mod findings;
 mod hold;
 mod https;
@@ -37,6 +38,7 @@ mod witnesses;
 
 pub use decide::Cursor;
 pub use error::{Error, LocalError};
+pub use files::{Arrival, FileFolder, FileQueue, FileQueues, FileSyncError, FileSyncer, Outgoing};
 pub use findings::{Findings, RecordedDates};
 pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};

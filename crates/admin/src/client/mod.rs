@@ -3,6 +3,7 @@
 mod access;
 mod builder;
 mod bulk;
+mod files;
 mod operations;
 mod patience;
 mod regions;
@@ -75,6 +76,9 @@ pub enum ClientError {
     /// A download ended before the cloud had sent all of it.
     #[error("the download broke off: the node or its store failed, or the connection was cut")]
     Cut,
+    /// A file's bytes were changed between the client and the cloud.
+    #[error("the file {0} was altered on its way")]
+    Altered(crate::FileName),
     /// A download couldn't be saved.
     #[error("cannot save the download: {0}")]
     Save(#[from] std::io::Error),
@@ -204,6 +208,7 @@ async fn check(response: Response) -> Result<Response> {
 /// Whether the answer is a download, which its caller reads as it comes.
 fn is_stream(path: &str) -> bool {
     ["export", "bundle"].contains(&last_segment(path)) && path.matches('/').count() == 2
+        || files::names_a_file(path)
 }
 
 fn last_segment(path: &str) -> &str {

@@ -8,6 +8,7 @@ mod connections;
 mod device;
 mod enroll;
 mod export;
+mod files;
 mod harness;
 mod import;
 mod journey;

@@ -47,6 +47,8 @@ fn every_operation_answers_as_described() {
     // The paths are in order, so the add comes before the calls that find its record.
     for (template, operations) in document["paths"].as_object().unwrap() {
         let path = template.replace("{id}", "tablet-1%2Fphoto-17");
+        // A request with no example has the body `null`, so that is the file which was saved.
+        let path = path.replace("{name}", &cellsync::FileName::of(b"null").to_string());
         for method in ["get", "post", "put", "delete"] {
             let route = format!("{} {path}", method.to_uppercase());
             let Some(operation) = operations.get(method) else {

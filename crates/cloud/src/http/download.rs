@@ -101,7 +101,7 @@ async fn named(
     Ok((region, digest))
 }
 
-async fn check_reads(cloud: &Cloud, access: &Access, region: &str) -> Answer<()> {
+pub(super) async fn check_reads(cloud: &Cloud, access: &Access, region: &str) -> Answer<()> {
     match access.control().may_download(&access.device, region)
         && !Box::pin(has_overstayed(cloud, access, region)).await
     {

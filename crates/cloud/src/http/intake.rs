@@ -10,7 +10,7 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
-use cellsync_admin::{ImportPart, Role};
+use cellsync_admin::{ImportPart, MAX_FILE_BYTES, Role};
 use cellsync_protocol::Token;
 use cellsync_server::{MAX_BODY_BYTES, MAX_SEARCH_BYTES, bearer, read_body_while};
 
@@ -127,7 +127,7 @@ fn unpacked_bytes(path: &str, body: &[u8]) -> usize {
     match path.rsplit('/').next() {
         // A number may take two bytes as text. The parsing itself waits for memory of its own.
         Some("changes") => body.iter().filter(|&&byte| byte == b',').count() * size_of::<f32>(),
-        Some("parts") => body.len(),
+        Some("parts" | "files") => body.len(),
         _ => (1 + PARSING_FACTOR) * body.len(),
     }
 }
@@ -141,7 +141,11 @@ fn body_terms(need: Need, path: &str) -> (usize, String) {
     let region = path.strip_prefix("/v1/regions/").and_then(|rest| rest.split('/').next());
     match need {
         Need::Role(Role::Admin) => (
-            if path.ends_with("/parts") { ImportPart::MAX_BYTES } else { MAX_BODY_BYTES },
+            match path.rsplit('/').next() {
+                Some("parts") => ImportPart::MAX_BYTES,
+                Some("files") => MAX_FILE_BYTES,
+                _ => MAX_BODY_BYTES,
+            },
             region.unwrap_or_default().into(),
         ),
         Need::Role(_) if path.ends_with("/captures/lookup") => (MAX_LOOKUP_BYTES, String::new()),

@@ -9,6 +9,7 @@ mod defer;
 mod devices;
 mod download;
 mod feed;
+mod files;
 mod hold;
 mod intake;
 mod jobs;
@@ -49,7 +50,7 @@ use tokio::time::Instant;
 use crate::admission::Exchange;
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
-use crate::{Error, Node};
+use crate::{Error, FileStore, Node};
 
 const DEFAULT_PAGE: usize = 1000;
 /// A store that has answered nothing for this long counts as lost.
@@ -60,10 +61,15 @@ type Answer<T> = Result<T, ApiError>;
 type Shared = State<Arc<Cloud>>;
 
 impl Node {
-    /// The admin API, the sync protocol and the fleet page.
+    /// The admin API, the sync protocol and the fleet page. Every call about files is refused.
     pub fn router(&self) -> Router {
+        self.router_with(None)
+    }
+
+    /// The same for a node that may have a store of `files`.
+    pub fn router_with(&self, files: Option<FileStore>) -> Router {
         let cloud = self.cloud.clone();
-        with_json_errors(routes::all(&cloud))
+        with_json_errors(routes::all(&cloud, files::Files(files.map(Arc::new))))
             .layer(from_fn_with_state(cloud.clone(), enter))
             .with_state(cloud)
     }

@@ -1,6 +1,7 @@
 //! A node as a process: a real store, real sockets and TLS.
 
 mod cache;
+mod files;
 mod offline;
 mod sockets;
 mod tls;
@@ -44,6 +45,8 @@ const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
 pub struct Config {
     /// A folder, or `s3://BUCKET/PREFIX`. The `AWS_*` variables give the endpoint and the keys.
     pub store: String,
+    /// Another such place, for files. Without one, every call about a file is refused.
+    pub files: Option<String>,
     /// Lets the S3 client ask the machine's instance metadata service for keys.
     // Off by default, so that nothing asks the metadata service or takes the machine's role
     // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
@@ -101,6 +104,7 @@ pub async fn serve(
 ) -> Result<()> {
     let Config {
         store,
+        files,
         instance_credentials,
         new_cloud,
         listen,
@@ -135,6 +139,9 @@ pub async fn serve(
         tuning.store_lists_no_versions =
             hidden_versions::rule_out(&before_start, bucket, &host).await?;
     }
+    let files =
+        files.as_ref().map(|it| files::open(it, location, &cache, instance_credentials, &tuning));
+    let files = OptionFuture::from(files).await.transpose()?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
@@ -175,7 +182,7 @@ pub async fn serve(
     let handle = Handle::new();
     let tls = identity.as_ref().map(|identity| identity.server.clone());
     let tls = tls.map(|config| Handshakes::new(config, node.cloud.seats.handshakes.clone()));
-    let router = node.router().layer(map_response_with_state(node.clone(), say_if_busy));
+    let router = node.router_with(files).layer(map_response_with_state(node.clone(), say_if_busy));
     let serving = sockets::serve(listener, tls, router, handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.

@@ -33,10 +33,11 @@ fn the_openapi_document_has_the_routers_paths() {
     let tables = [
         include_str!("../../src/http/routes/admin.rs"),
         include_str!("../../src/http/routes/bulk.rs"),
+        include_str!("../../src/http/routes/files.rs"),
     ];
     let paths = tables.iter().flat_map(|table| table.split('"').skip(1));
     let routed: BTreeSet<String> = paths
-        .filter(|text| text.starts_with('/'))
+        .filter(|text| text.starts_with('/') && !text.starts_with("/sync/"))
         .map(|path| path.split('?').next().unwrap().replace('*', ""))
         .collect();
     assert_eq!(routed, document()["paths"].as_object().unwrap().keys().cloned().collect());
@@ -52,6 +53,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
     let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await;
     let reader = node.with_key(reader["key"].as_str().unwrap());
     let spare_key = node.ok("POST /v1/keys", json!({"role": "admin"})).await;
+    let file = node.ok("POST /v1/regions/north/files", json!("a photo")).await;
     let mut part = ImportPart::new();
     part.push("imported", "", &vector("imported"));
     let part = part.finish();
@@ -63,6 +65,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             .replace("{region}", "north")
             .replace("{id}", "a")
             .replace("{name}", "t")
+            .replace("{file}", file["name"].as_str().unwrap())
             .replace("{key_id}", spare_key["id"].as_str().unwrap())
             .replace("{digest}", &Digest::of(&part).to_string());
         for method in METHODS {

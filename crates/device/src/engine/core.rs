@@ -20,6 +20,7 @@ use super::{status, uploads, wipe};
 use crate::Status;
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
+use crate::file_folder::Files;
 use crate::identity::Identity;
 use crate::log::Stream;
 use crate::region::Region;
@@ -31,6 +32,7 @@ pub struct Core {
     pub regions: ArcSwap<Regions<Region>>,
     pub identity: Mutex<(DoubleWriteFile, Identity)>,
     pub saved: StateFile,
+    pub files: Files,
     /// Held to read from an add's choice of its region until it is in the table. Held to write by
     /// whatever no add may be under way for: a delete, a lift, or a change of the first region.
     pub writing: RwLock<()>,
@@ -247,6 +249,7 @@ impl Tablet for Core {
             (Contact::InStep(region, unix_ms), _) => {
                 saved.in_step_ms.insert(region.into(), unix_ms);
                 *self.seed_error.lock() = None;
+                self.files.regions_in_step.lock().insert(region.into());
             }
             (Contact::Accepted, Access::Revoked | Access::Wiped) => saved.access = Access::Granted,
             (Contact::Refused, Access::Granted) => saved.access = Access::Revoked,

@@ -21,6 +21,7 @@ use super::{Core, wipe};
 use crate::context::{Context, Folder};
 use crate::disk::DeviceDisk;
 use crate::double_write::DoubleWriteFile;
+use crate::file_folder::Files;
 use crate::files::{if_found, if_writable};
 use crate::identity::Identity;
 use crate::journal::Journal;
@@ -118,6 +119,7 @@ pub fn open(
     if !can_flush {
         tracing::warn!("the disk is mounted without flushes, so a power loss may undo saved adds");
     }
+    let plain_disk = host.disk.clone();
     let disk = Arc::new(DeviceDisk::new(host.disk.clone(), folder.all_indexes()));
     let context = Arc::new(Context {
         can_flush,
@@ -143,8 +145,10 @@ pub fn open(
     let open = |(i, name): (usize, &String)| {
         Region::open(context.clone(), name, i < assigned).map(Arc::new)
     };
-    let all = names.iter().enumerate().map(open).collect::<Result<_>>()?;
+    let all: Vec<_> = names.iter().enumerate().map(open).collect::<Result<_>>()?;
+    let captures_room = all[0].captures_room().wanted_bytes;
     let core = Core {
+        files: Files::open(context.clone(), plain_disk, options.file_cache_bytes, captures_room),
         table_upkeep: Mutex::new(TableUpkeep::new(&context.host)),
         context,
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),

@@ -26,6 +26,8 @@ pub fn status(core: &Core) -> Status {
         .or_else(|| damage.last().cloned());
     let in_step_ms = regions.assigned().iter().map(|region| saved.in_step_ms.get(&*region.name));
     let busy = regions.all.iter().any(|region| region.is_busy());
+    let pending_files = core.files.queues.outgoing.lock().count() as u64;
+    let wanted_files = core.files.queues.wanted.lock().count() as u64;
     let view = context.view.load();
     let epochs = view.regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.1)));
     Status {
@@ -33,6 +35,8 @@ pub fn status(core: &Core) -> Status {
         epochs: epochs.collect(),
         count: view.count(),
         pending,
+        pending_files,
+        wanted_files,
         complete: view.is_complete(),
         busy,
         last_error,

@@ -85,6 +85,8 @@ pub fn maintain(core: &Core) -> Result<bool> {
     if may_save {
         outcome = outcome.and(note(Arc::default(), core.save_journal()));
     }
+    // The status shows its error, which must not slow the rest. No region's name starts with a dot.
+    _ = note(".files".into(), core.files.maintain());
     context.view.free_replaced();
     let log_bytes = regions.all.iter().map(|region| region.state().home().log_bytes()).max();
     let refilled = context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));

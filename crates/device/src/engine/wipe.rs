@@ -1,4 +1,4 @@
-//! Erasing all but the unconfirmed captures, on the cloud's order.
+//! Erasing all but the unconfirmed captures and files, on the cloud's order.
 
 use super::Core;
 use crate::Result;
@@ -41,6 +41,7 @@ pub fn wipe(core: &Core) -> Result<()> {
     // Each starts again empty, for the day that the tablet gets a new token.
     regions.assigned().iter().try_for_each(|region| region.join())?;
     core.context.view.free_replaced();
+    core.files.wipe()?;
     erase_discarded(core);
     set_access(Access::Wiped).inspect(|()| *has_wiped = true)
 }

@@ -86,8 +86,8 @@ impl Region {
         self.admission.lock().target_count
     }
 
-    /// What first downloads and upkeep leave for captures.
-    pub(super) fn captures_room(&self) -> OwnersRoom {
+    /// What first downloads, upkeep and files leave for captures.
+    pub fn captures_room(&self) -> OwnersRoom {
         let vector_bytes = (self.context.collection.dim * size_of::<f32>()) as u64;
         OwnersRoom {
             margin_bytes: self.context.tuning.reserve_bytes,

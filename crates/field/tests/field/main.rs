@@ -4,6 +4,7 @@ mod bundles;
 mod copies;
 mod downloads;
 mod failover;
+mod files;
 mod first_records;
 mod handover;
 mod histories;

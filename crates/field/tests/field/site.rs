@@ -11,7 +11,7 @@ use axum::Router;
 use axum::http::Request;
 use bytes::Bytes;
 use cellsync::{Capture, Engine, MAX_K, Options, Scope, Search, Status, SyncOptions, Tuning};
-use cellsync_cloud::{NoPeers, Node, NodeParts};
+use cellsync_cloud::{FileStore, NoPeers, Node, NodeParts};
 use cellsync_host::{Clock, Host, MemoryDisk};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use tower::ServiceExt;
 
 use crate::link::Link;
 
-const ADMIN_KEY: &str = "the-admin-key-of-these-tests";
+pub const ADMIN_KEY: &str = "the-admin-key-of-these-tests";
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const MINUTE: Duration = Duration::from_secs(60);
 pub const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -121,6 +121,22 @@ impl Site {
         let host = Host { clock, ..host(self.starts) };
         self.node = start_node(self.store.clone(), host).await;
         *self.router.lock() = self.node.router();
+    }
+
+    /// Gives the node a store of files, until it is replaced.
+    pub fn keep_files_in(&self, store: Arc<InMemory>, lists_in_order: bool) {
+        let files = FileStore::new(store, lists_in_order, &Default::default());
+        *self.router.lock() = self.node.router_with(Some(files));
+    }
+
+    /// The routes that tablets reach.
+    pub fn router(&self) -> Router {
+        self.router.lock().clone()
+    }
+
+    /// A new link to those.
+    pub fn link(&self) -> Arc<Link> {
+        Link::new(self.router.clone(), self.clock.clone())
     }
 
     /// Restores the store that it went back to, with all that `lost` can carry over.
@@ -232,7 +248,7 @@ impl Site {
         };
         let options =
             Options { tuning, ..Options::synced("https://a", self.token("t", &["r"]).await) };
-        Tablet::on(MemoryDisk::new(1), Link::new(self.router.clone(), self.clock.clone()), options)
+        Tablet::on(MemoryDisk::new(1), self.link(), options)
     }
 }
 

@@ -47,6 +47,7 @@ impl LocalCloud {
         let store = store.map_or_else(|| folder.path().join("store"), Path::to_owned);
         let admin_key = Key::generate(&cellsync_host::Host::real());
         let config = Config {
+            files: None,
             store: store.to_str().context("the folder's name is not text")?.into(),
             instance_credentials: false,
             new_cloud: false,

@@ -1,6 +1,7 @@
 //! The back office: a client of the admin API that checks each answer against the model.
 
 mod feed;
+mod files;
 mod mistakes;
 mod reads;
 mod repeats;

@@ -7,6 +7,7 @@
 //! half a batch, or disagreed with another answer about the same version.
 
 mod feed;
+mod files;
 mod history;
 mod order;
 mod outcome;
@@ -21,6 +22,7 @@ mod undo;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+pub(crate) use files::FileModel;
 pub(crate) use history::{Event, History};
 pub(crate) use order::{Order, WriteSet};
 pub(crate) use outcome::Saved;

@@ -1,5 +1,6 @@
 //! One run: work under faults, then healing, then proof that everything has converged.
 
+mod files;
 mod operations;
 mod races;
 mod restore;

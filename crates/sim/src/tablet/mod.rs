@@ -4,6 +4,7 @@ mod bundles;
 mod checks;
 mod copies;
 mod faults;
+mod files;
 mod link;
 mod observer;
 mod outages;
@@ -251,7 +252,7 @@ impl Tablet {
         if self.has_default_pace || sim.chance(0.8) {
             let engine = engine.clone();
             let loops = async move {
-                tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever());
+                tokio::join!(biased; engine.upload_forever(), engine.download_forever(), engine.maintain_forever(), engine.move_files_forever());
             };
             process.spawn(loops.instrument(info_span!("", tablet = self.name)));
         }

@@ -1,5 +1,7 @@
 //! Listings, without what consoles and file managers leave in a store.
 
+use std::ops::ControlFlow;
+
 use cellsync_host::litter::{is_litter, is_system_folder};
 use cellsync_protocol::Digest;
 use futures::{StreamExt, TryStreamExt};
@@ -51,6 +53,32 @@ impl Store {
             }
             page = self.timed("list", listing.by_ref().take(LIST_PAGE).try_collect()).await?;
         }
+    }
+
+    /// Shows `see` each entry under a folder that sorts `after` a name, until that has had enough. They
+    /// come in the store's own order, and may be anyone's.
+    pub async fn visit(
+        &self,
+        folder: &Path,
+        after: Option<&Path>,
+        mut see: impl FnMut(ObjectMeta) -> ControlFlow<()>,
+    ) -> Result<()> {
+        let mut listing = match after {
+            Some(after) => self.objects.list_with_offset(Some(folder), after).fuse(),
+            None => self.objects.list(Some(folder)).fuse(),
+        };
+        while !listing.is_done() {
+            let page = listing.by_ref().take(LIST_PAGE).try_collect::<Vec<_>>();
+            if self.timed("list", page).await?.into_iter().try_for_each(&mut see).is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// An object's length, if it exists.
+    pub async fn size(&self, path: &Path) -> Result<Option<u64>> {
+        Ok(self.head(path).await?.map(|object| object.size))
     }
 
     /// The names of the folders directly in a folder.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod bulk;
+mod files;
 mod peer;
 mod sync;
 
@@ -18,6 +19,7 @@ use cellsync_store::limits::bounds;
 use url::Url;
 
 use super::auth::{self, Need};
+use super::files::Files;
 use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::replies::{self, ReplyRoom};
@@ -32,10 +34,11 @@ type Table = Vec<(&'static str, Route)>;
 const READ: Need = Need::Role(Role::ReadOnly);
 const ADMIN: Need = Need::Role(Role::Admin);
 
-pub(super) fn all(cloud: &Arc<Cloud>) -> Router<Arc<Cloud>> {
+pub(super) fn all(cloud: &Arc<Cloud>, files: Files) -> Router<Arc<Cloud>> {
     let serve = RouteBuilder(cloud, Budget::new(bounds::REPLIES), Intake::new(cloud.clone()));
     let tables = [admin::table, bulk::table, sync::table, peer::table];
-    let routes = tables.into_iter().flat_map(|table| table(&serve));
+    let routes =
+        tables.into_iter().flat_map(|table| table(&serve)).chain(files::table(&serve, files));
     routes.fold(Router::new(), |all, (entry, route)| {
         let (path, parameters) = entry.split_once('?').unwrap_or((entry, ""));
         let has_key = path.starts_with("/v1/") || path == "/metrics";

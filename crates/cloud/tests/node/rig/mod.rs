@@ -13,7 +13,7 @@ use axum::body::{Body, to_bytes};
 use axum::http::{HeaderValue, Request, Response, request};
 use bytes::Bytes;
 pub use calendar::Calendar;
-use cellsync_cloud::{Node, NodeParts, Peers, Tuning};
+use cellsync_cloud::{FileStore, Node, NodeParts, Peers, Tuning};
 use cellsync_host::{Disk, Host, MemoryDisk};
 use cellsync_protocol::{Deferred, open};
 use futures::TryStreamExt;
@@ -44,6 +44,7 @@ pub async fn wait(count: u64) {
 /// Nodes on one store.
 pub struct Cluster {
     pub objects: Arc<InMemory>,
+    files: Arc<InMemory>,
     tuning: Tuning,
     network: Arc<Network>,
     /// Seeds the next node.
@@ -106,6 +107,7 @@ impl Cluster {
         let (objects, network, started) = Default::default();
         Cluster {
             objects,
+            files: Arc::default(),
             tuning,
             network,
             started,
@@ -223,7 +225,8 @@ impl Cluster {
             tuning: self.tuning.clone(),
         };
         let node = Node::start(parts).await?;
-        let (router, deaf) = (node.router(), watch::Sender::new(false));
+        let files = FileStore::new(self.files.clone(), true, &self.tuning);
+        let (router, deaf) = (node.router_with(Some(files)), watch::Sender::new(false));
         let member = Member {
             url: url.clone(),
             node,

@@ -1,0 +1,265 @@
+//! The files that can be fetched again, and those that are being fetched.
+//!
+//! Nothing here needs to be durable but a wanted name and a wipe, as each read checks the hash.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use cellsync_host::files::{if_found, if_usable, open_or_replace, remove};
+use cellsync_protocol::files::{FileName, MAX_FILE_BYTES, PIECE_BYTES};
+use cellsync_sync::Arrival;
+
+use super::{CACHE, Files, Reading, WANTED, read};
+use crate::{Error, Result};
+
+/// The most names that wait. Past that, those that would be asked for last are forgotten.
+pub const MAX_WANTED_FILES: usize = 10_000;
+/// A file counts as whole blocks of this size, as it does on the disk.
+const BLOCK_BYTES: u64 = 4 << 10;
+/// An eviction reads the whole folder, so it frees this part of the cache beyond what is needed.
+const SLACK_DIVISOR: u64 = 10;
+
+/// When each file was last read or saved since the open. The others are evicted first.
+#[derive(Debug, Default)]
+pub struct Uses {
+    last: BTreeMap<FileName, u64>,
+    count: u64,
+}
+
+impl Uses {
+    fn note(&mut self, name: FileName) {
+        self.count += 1;
+        self.last.insert(name, self.count);
+    }
+}
+
+fn in_blocks(bytes: u64) -> u64 {
+    bytes.next_multiple_of(BLOCK_BYTES)
+}
+
+impl Files {
+    fn size_of(&self, path: &Path) -> io::Result<Option<u64>> {
+        let size = self.disk.open_to_read(path).and_then(|file| file.size());
+        Ok(if_usable(if_found(size))?.flatten())
+    }
+
+    /// A cached file's bytes. One that is damaged is dropped, and is wanted again.
+    pub fn read_cached(&self, name: FileName) -> Result<Option<Vec<u8>>> {
+        let path = self.path(CACHE, name);
+        match read(&*self.disk, &path, name)? {
+            Reading::Sound(bytes) => {
+                self.uses.lock().note(name);
+                return Ok(Some(bytes));
+            }
+            Reading::Damaged if remove(&*self.disk, &path).is_ok() && !self.context.is_plain => {
+                // The app can ask again, and a read waits for no sync.
+                _ = self.disk.create_dir_all(&self.root.join(WANTED));
+                _ = self.enqueue(&[name]);
+            }
+            Reading::Damaged | Reading::Missing => {}
+        }
+        Ok(None)
+    }
+
+    pub(super) fn load_wanted(&self) -> Result<()> {
+        let names = self.names_in(WANTED)?;
+        let mut queue = self.queues.wanted.lock();
+        names.into_iter().for_each(|name| queue.push_back(name));
+        Ok(())
+    }
+
+    /// Durably wants those of `names` that the device lacks, in this order and before all others.
+    pub fn want(&self, names: &[FileName]) -> Result<()> {
+        let (mut lacking, mut has_new) = (Vec::new(), false);
+        for &name in names {
+            if self.size_of(&self.path(CACHE, name))?.is_some() {
+                self.uses.lock().note(name);
+            } else if self.outgoing_named(name).is_none() {
+                has_new |= !self.queues.wanted.lock().contains(&name);
+                lacking.push(name);
+            }
+        }
+        if has_new {
+            self.make_room(0, None)?;
+            self.make_folder(WANTED)?;
+        }
+        self.enqueue(&lacking)?;
+        // An earlier call for the same names may have failed before its sync.
+        if !lacking.is_empty() {
+            self.disk.sync_dir(&self.root.join(WANTED))?;
+        }
+        Ok(())
+    }
+
+    fn enqueue(&self, names: &[FileName]) -> Result<()> {
+        for &name in names {
+            match self.disk.create(&self.path(WANTED, name)) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
+                _ => {}
+            }
+        }
+        let mut queue = self.queues.wanted.lock();
+        names.iter().rev().for_each(|&name| queue.push_front(name));
+        let excess = queue.count().saturating_sub(MAX_WANTED_FILES);
+        let forgotten = Vec::from_iter((0..excess).filter_map(|_| queue.pop_last()));
+        drop(queue);
+        self.queues.have_grown.notify_waiters();
+        forgotten.into_iter().try_for_each(|name| self.stop_wanting(name))
+    }
+
+    fn stop_wanting(&self, name: FileName) -> Result<()> {
+        self.queues.wanted.lock().remove(&name);
+        Ok(remove(&*self.disk, &self.path(WANTED, name))?)
+    }
+
+    pub fn prepare_piece(&self, name: FileName) -> Result<Option<u64>> {
+        // A depot may have copied it in meanwhile.
+        if self.size_of(&self.path(CACHE, name))?.is_some() {
+            return self.stop_wanting(name).map(|()| None);
+        }
+        self.make_room(PIECE_BYTES, Some(name))?;
+        match if_found(open_or_replace(&*self.disk, &self.path(WANTED, name)))? {
+            Some(part) => Ok(Some(part.size()?)),
+            None => self.stop_wanting(name).map(|()| None),
+        }
+    }
+
+    pub fn write_piece(&self, name: FileName, offset: u64, bytes: &[u8]) -> Result<()> {
+        let part = self.disk.open(&self.path(WANTED, name))?;
+        // Its start has been evicted meanwhile.
+        if part.size()? != offset {
+            return Err(Error::DiskFull);
+        }
+        // After a failed write its end is in doubt, and may lie in a bad sector.
+        Ok(part.write_at(offset, bytes).inspect_err(|_| _ = part.set_size(0))?)
+    }
+
+    pub fn finish_piece(
+        &self,
+        name: FileName,
+        offset: u64,
+        file_bytes: u64,
+        is_wiped: impl Fn() -> bool,
+    ) -> Result<Arrival> {
+        let path = self.path(WANTED, name);
+        if file_bytes > MAX_FILE_BYTES as u64 || in_blocks(file_bytes) > self.cache_bytes {
+            return self.stop_wanting(name).map(|()| Arrival::TooLarge);
+        }
+        let part = self.disk.open(&path)?;
+        let size = part.size()?;
+        // A power loss would otherwise cost all of a long download, or leave a hole in the cache.
+        part.sync()?;
+        let added = in_blocks(size).saturating_sub(in_blocks(offset));
+        if size < file_bytes {
+            return self
+                .add_to_count(&mut self.cached_bytes.lock(), added, name)
+                .map(|()| Arrival::Part);
+        }
+        if !matches!(read(&*self.disk, &path, name)?, Reading::Sound(_)) {
+            part.set_size(0)?;
+            return Ok(Arrival::Damaged);
+        }
+        drop(part);
+        let mut cached = self.cached_bytes.lock();
+        if !is_wiped() {
+            self.rename_into_cache(&path, name)?;
+        }
+        self.stop_wanting(name)?;
+        self.add_to_count(&mut cached, added, name).map(|()| Arrival::Whole)
+    }
+
+    fn rename_into_cache(&self, from: &Path, name: FileName) -> io::Result<()> {
+        self.uses.lock().note(name);
+        let rename = || self.disk.rename(from, &self.path(CACHE, name));
+        rename().or_else(|_| {
+            self.disk.create_dir_all(&self.root.join(CACHE))?;
+            remove(&*self.disk, &self.path(CACHE, name))?;
+            rename()
+        })
+    }
+
+    /// Moves a file that isn't counted yet, and says whether the cache has taken it.
+    pub(super) fn move_to_cache(
+        &self,
+        from: &Path,
+        name: FileName,
+        is_wiped: impl Fn() -> bool,
+    ) -> Result<bool> {
+        let (mut cached, bytes) = (self.cached_bytes.lock(), self.size_of(from)?.map(in_blocks));
+        let Some(bytes) = bytes.filter(|&bytes| bytes <= self.cache_bytes && !is_wiped()) else {
+            return Ok(false);
+        };
+        self.rename_into_cache(from, name)?;
+        self.add_to_count(&mut cached, bytes, name).map(|()| true)
+    }
+
+    /// Counts what the cache takes, unless that is known.
+    pub(super) fn count_cache(&self) -> Result<()> {
+        let mut cached = self.cached_bytes.lock();
+        if cached.is_none() { self.evict(&mut cached, 0, None) } else { Ok(()) }
+    }
+
+    /// Counts the `bytes` that have been saved of a file, and brings the cache back within its limit.
+    fn add_to_count(&self, cached: &mut Option<u64>, bytes: u64, name: FileName) -> Result<()> {
+        *cached = cached.map(|cached| cached + bytes);
+        match cached.is_some_and(|cached| cached <= self.cache_bytes) {
+            true => Ok(()),
+            false => self.evict(cached, 0, Some(name)),
+        }
+    }
+
+    /// Counts the cache anew, and evicts until it is within its limit and the disk admits `needed` bytes.
+    /// Unfinished downloads go last, and stay wanted.
+    pub(super) fn evict(
+        &self,
+        cached: &mut Option<u64>,
+        needed: u64,
+        keep: Option<FileName>,
+    ) -> Result<()> {
+        let mut files = Vec::new();
+        for folder in [CACHE, WANTED] {
+            for name in self.names_in(folder)? {
+                let bytes = in_blocks(self.size_of(&self.path(folder, name))?.unwrap_or(0));
+                let last_use = self.uses.lock().last.get(&name).copied();
+                files.extend((bytes > 0).then_some((folder == WANTED, last_use, name, bytes)));
+            }
+        }
+        let total = cached.insert(files.iter().map(|&(.., bytes)| bytes).sum());
+        let is_over = |total| total > self.cache_bytes || self.admit(needed).is_err();
+        if !is_over(*total) {
+            return Ok(());
+        }
+        files.retain(|&(_, _, name, _)| Some(name) != keep);
+        files.sort_unstable();
+        let most = (*total).min(self.cache_bytes);
+        let most = most - most / SLACK_DIVISOR;
+        for (is_part, _, name, bytes) in files {
+            if !is_over(*total) && (is_part || *total <= most) {
+                break;
+            }
+            match is_part {
+                true => if_found(self.disk.open(&self.path(WANTED, name)))?
+                    .map_or(Ok(()), |part| part.set_size(0))?,
+                false => remove(&*self.disk, &self.path(CACHE, name))?,
+            }
+            self.uses.lock().last.remove(&name);
+            *total -= bytes;
+        }
+        Ok(())
+    }
+
+    /// Durably erases the cache and the wanted names.
+    pub fn wipe(&self) -> Result<()> {
+        let mut cached = self.cached_bytes.lock();
+        *self.queues.wanted.lock() = Default::default();
+        (*self.uses.lock(), *cached) = Default::default();
+        self.made.lock().remove(WANTED);
+        if if_found(self.disk.list(&self.root))?.is_some() {
+            remove(&*self.disk, &self.root.join(CACHE))?;
+            remove(&*self.disk, &self.root.join(WANTED))?;
+            self.disk.sync_dir(&self.root)?;
+        }
+        Ok(())
+    }
+}

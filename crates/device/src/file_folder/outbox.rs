@@ -1,0 +1,126 @@
+//! The files that the cloud has yet to confirm. Like captures, they have no other copy.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cellsync_host::Disk;
+use cellsync_host::files::{if_found, remove};
+use cellsync_protocol::check_name;
+use cellsync_protocol::files::{FileName, MAX_TABLET_FILE_BYTES};
+use cellsync_sync::Outgoing;
+
+use super::{FILES, Files, OUT, Reading, read};
+use crate::{Error, Result};
+
+/// A file is written under this name, and renamed once it is durable.
+const DRAFT: &str = "draft";
+
+/// Windows would drop a dot that ends a region's name, so that doesn't come last.
+fn entry_of((name, region): &Outgoing) -> String {
+    format!("{name}.{region}.out")
+}
+
+fn parse_entry(entry: &str) -> Option<Outgoing> {
+    let (name, region) = entry.strip_suffix(".out")?.split_once('.')?;
+    check_name(region).ok().and(Some((name.parse().ok()?, region.into())))
+}
+
+fn describe_damage(path: &Path) -> String {
+    format!("{} is damaged, so it can't be sent: save it again, or remove it", path.display())
+}
+
+impl Files {
+    fn outgoing_path(&self, file: &Outgoing) -> PathBuf {
+        self.root.join(OUT).join(entry_of(file))
+    }
+
+    pub(super) fn load_outbox(&self) -> Result<()> {
+        let _changing = self.outbox.lock();
+        let files = self.list(OUT)?.into_iter().filter_map(|entry| parse_entry(&entry));
+        let mut queue = self.queues.outgoing.lock();
+        files.for_each(|file| queue.push_back(file));
+        Ok(())
+    }
+
+    /// Saves a file for `region`, durably.
+    pub fn put(&self, bytes: &[u8], region: Arc<str>) -> Result<FileName> {
+        if bytes.len() > MAX_TABLET_FILE_BYTES {
+            return Err(Error::Invalid(format!(
+                "the file has {} bytes, but a tablet's may have {MAX_TABLET_FILE_BYTES} at most",
+                bytes.len()
+            )));
+        }
+        let (file, folder) = ((FileName::of(bytes), region), self.root.join(OUT));
+        let (_changing, draft) = (self.outbox.lock(), folder.join(DRAFT));
+        if_found(self.disk.remove_file(&draft))?;
+        self.make_room(bytes.len() as u64, None)?;
+        self.make_folder(OUT)?;
+        // A copy that is there already may be damaged, or may never have been synced.
+        let save = || {
+            let written = self.disk.create(&draft)?;
+            written.write_at(0, bytes)?;
+            written.sync()?;
+            drop(written);
+            self.disk.rename(&draft, &self.outgoing_path(&file))
+        };
+        save().inspect_err(|_| _ = self.disk.remove_file(&draft))?;
+        self.queues.outgoing.lock().push_back(file.clone());
+        self.queues.have_grown.notify_waiters();
+        self.disk.sync_dir(&folder)?;
+        Ok(file.0)
+    }
+
+    /// An outgoing file with this name, for whichever region.
+    pub(super) fn outgoing_named(&self, name: FileName) -> Option<Outgoing> {
+        let queue = self.queues.outgoing.lock();
+        queue.keys((name, Arc::default())..).next().filter(|file| file.0 == name).cloned()
+    }
+
+    /// Its bytes, unless it is missing or damaged.
+    pub fn read_unconfirmed(&self, name: FileName) -> Result<Option<Vec<u8>>> {
+        let Some(file) = self.outgoing_named(name) else { return Ok(None) };
+        Ok(match read(&*self.disk, &self.outgoing_path(&file), name)? {
+            Reading::Sound(bytes) => Some(bytes),
+            Reading::Damaged | Reading::Missing => None,
+        })
+    }
+
+    /// A damaged file stays, since the disk may read it right another time.
+    pub fn read_to_send(&self, file: &Outgoing) -> Result<Option<Vec<u8>>> {
+        let (_changing, path) = (self.outbox.lock(), self.outgoing_path(file));
+        match read(&*self.disk, &path, file.0)? {
+            Reading::Sound(bytes) => Ok(Some(bytes)),
+            Reading::Damaged => Err(Error::Damaged(describe_damage(&path))),
+            Reading::Missing => {
+                self.queues.outgoing.lock().remove(file);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Moves a confirmed file to the cache, so that its tablet can still show it. A crash may undo that,
+    /// and it is then sent again.
+    pub fn confirm(&self, file: &Outgoing, is_wiped: impl Fn() -> bool) -> Result<()> {
+        let path = self.outgoing_path(file);
+        // Counting the cache may take seconds, for which no new file should wait.
+        _ = self.count_cache();
+        let _changing = self.outbox.lock();
+        if !self.move_to_cache(&path, file.0, is_wiped).unwrap_or(false) {
+            remove(&*self.disk, &path)?;
+        }
+        self.queues.outgoing.lock().remove(file);
+        Ok(())
+    }
+}
+
+/// Describes each outgoing file of the closed device in `dir` that is damaged.
+pub fn verify(disk: &dyn Disk, dir: &Path) -> Result<Vec<String>> {
+    let (folder, mut faults) = (dir.join(FILES).join(OUT), Vec::new());
+    for entry in if_found(disk.list(&folder))?.unwrap_or_default() {
+        let Some((name, _)) = parse_entry(&entry) else { continue };
+        if matches!(read(disk, &folder.join(&entry), name)?, Reading::Damaged) {
+            faults.push(describe_damage(&folder.join(entry)));
+        }
+    }
+    Ok(faults)
+}

@@ -1,26 +1,31 @@
 """Photos and manuals, between tablets and the office."""
 
 from datetime import datetime, timedelta
+from pathlib import Path
+from typing import Any
 
 import pytest
 
 import cellsync
 from cellsync import Device, InvalidError, NotFoundError
+from cellsync.cloud import Cloud
 
 
-def open_tablet(cloud, tmp_path, name, **options):
+def open_tablet(cloud: Cloud, tmp_path: Path, name: str, **options: Any) -> Device:
     token = cloud.enroll(name, "north")
     return Device.open(tmp_path / name, cloud=cloud.url, token=token, auto_sync=False, **options)
 
 
 @pytest.fixture
-def north(cloud):
+def north(cloud: Cloud) -> Cloud:
     cloud.set_collection(2)
     cloud.set_region("north", "hold")
     return cloud
 
 
-def test_a_photo_reaches_the_office_and_once_shared_another_tablet(north, tmp_path):
+def test_a_photo_reaches_the_office_and_once_shared_another_tablet(
+    north: Cloud, tmp_path: Path
+) -> None:
     photo = bytes(range(256)) * 200
     with open_tablet(north, tmp_path, "a") as first, open_tablet(north, tmp_path, "b") as second:
         name = first.put_file(memoryview(photo))
@@ -41,7 +46,9 @@ def test_a_photo_reaches_the_office_and_once_shared_another_tablet(north, tmp_pa
         assert second.file(name) == photo
 
 
-def test_the_office_lists_in_pages_and_deletes_by_name_or_by_age(north, monkeypatch):
+def test_the_office_lists_in_pages_and_deletes_by_name_or_by_age(
+    north: Cloud, monkeypatch: pytest.MonkeyPatch
+) -> None:
     monkeypatch.setattr("cellsync.cloud._FILES_PAGE", 2)
     monkeypatch.setattr("cellsync.cloud._MAX_FILE_NAMES", 2)
     contents = [b"", b"{", b"null", b"x" * (3 << 20), b'{"error": {}}']
@@ -60,7 +67,9 @@ def test_the_office_lists_in_pages_and_deletes_by_name_or_by_age(north, monkeypa
     assert list(north.files("north")) == []
 
 
-def test_a_path_a_bad_name_and_a_file_that_is_too_large_are_refused(north, tmp_path):
+def test_a_path_a_bad_name_and_a_file_that_is_too_large_are_refused(
+    north: Cloud, tmp_path: Path
+) -> None:
     with open_tablet(north, tmp_path, "a", file_cache_bytes=1 << 20) as device:
         for call, cause in [
             (lambda: device.put_file("photo.jpg"), "bytes"),

@@ -33,7 +33,7 @@ impl Engine {
     /// See [`crate::Device::file`].
     pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
         let (name, files) = (parse(name)?, &self.core.files);
-        // In this order, as a confirmation moves a file from the one to the other.
+        // In this order, as a confirmation takes a file from the one to the other.
         match files.read_unconfirmed(name)? {
             None if !self.core.is_wiped() => files.read_cached(name),
             found => Ok(found),

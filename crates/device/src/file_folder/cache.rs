@@ -4,8 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use cellsync_host::File;
 use cellsync_host::files::{if_found, if_usable, open_or_replace, remove};
 use cellsync_protocol::files::{FileName, MAX_FILE_BYTES, PIECE_BYTES};
 use cellsync_sync::Arrival;
@@ -163,41 +165,40 @@ impl Files {
         drop(part);
         let mut cached = self.cached_bytes.lock();
         if !is_wiped() {
-            self.rename_into_cache(&path, name)?;
+            self.disk.rename(&path, &self.place_for(name)?)?;
         }
         self.stop_wanting(name)?;
         self.add_to_count(&mut cached, added, name).map(|()| Arrival::Whole)
     }
 
-    fn rename_into_cache(&self, from: &Path, name: FileName) -> io::Result<()> {
+    /// Clears the way for a file in the cache, and gives its path.
+    fn place_for(&self, name: FileName) -> Result<PathBuf> {
         self.uses.lock().note(name);
-        let rename = || self.disk.rename(from, &self.path(CACHE, name));
-        rename().or_else(|_| {
-            self.disk.create_dir_all(&self.root.join(CACHE))?;
-            remove(&*self.disk, &self.path(CACHE, name))?;
-            rename()
-        })
+        self.make_folder(CACHE)?;
+        remove(&*self.disk, &self.path(CACHE, name))?;
+        Ok(self.path(CACHE, name))
     }
 
-    /// Moves a file that isn't counted yet, and says whether the cache has taken it.
-    pub(super) fn move_to_cache(
+    /// Saves a whole file, if it fits.
+    pub(super) fn keep_copy(
         &self,
-        from: &Path,
         name: FileName,
+        bytes: &[u8],
         is_wiped: impl Fn() -> bool,
-    ) -> Result<bool> {
-        let (mut cached, bytes) = (self.cached_bytes.lock(), self.size_of(from)?.map(in_blocks));
-        let Some(bytes) = bytes.filter(|&bytes| bytes <= self.cache_bytes && !is_wiped()) else {
-            return Ok(false);
-        };
-        self.rename_into_cache(from, name)?;
-        self.add_to_count(&mut cached, bytes, name).map(|()| true)
-    }
-
-    /// Counts what the cache takes, unless that is known.
-    pub(super) fn count_cache(&self) -> Result<()> {
+    ) -> Result<()> {
+        let size = in_blocks(bytes.len() as u64);
+        if size > self.cache_bytes {
+            return Ok(());
+        }
+        self.make_room(size, None)?;
         let mut cached = self.cached_bytes.lock();
-        if cached.is_none() { self.evict(&mut cached, 0, None) } else { Ok(()) }
+        if is_wiped() {
+            return Ok(());
+        }
+        let path = self.place_for(name)?;
+        let save = |copy: Arc<dyn File>| copy.write_at(0, bytes).and_then(|()| copy.sync());
+        self.disk.create(&path).and_then(save).inspect_err(|_| _ = self.disk.remove_file(&path))?;
+        self.add_to_count(&mut cached, size, name)
     }
 
     /// Counts the `bytes` that have been saved of a file, and brings the cache back within its limit.
@@ -254,7 +255,7 @@ impl Files {
         let mut cached = self.cached_bytes.lock();
         *self.queues.wanted.lock() = Default::default();
         (*self.uses.lock(), *cached) = Default::default();
-        self.made.lock().remove(WANTED);
+        self.made.lock().clear();
         if if_found(self.disk.list(&self.root))?.is_some() {
             remove(&*self.disk, &self.root.join(CACHE))?;
             remove(&*self.disk, &self.root.join(WANTED))?;

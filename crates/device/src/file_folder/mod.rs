@@ -49,7 +49,7 @@ pub struct Files {
     is_loaded: AtomicBool,
     /// The folders that this open has made durable.
     made: Mutex<BTreeSet<&'static str>>,
-    /// Held through each change of `out`. Lock it before `cached_bytes`.
+    /// Held through each change of `out`. Lock it before `cached_bytes`, and that before `made`.
     outbox: Mutex<()>,
     /// What `cache` and `wanted` take, once that has been counted. Held through each change of `cache`.
     cached_bytes: Mutex<Option<u64>>,

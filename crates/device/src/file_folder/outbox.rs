@@ -98,18 +98,20 @@ impl Files {
         }
     }
 
-    /// Moves a confirmed file to the cache, so that its tablet can still show it. A crash may undo that,
-    /// and it is then sent again.
+    /// Drops a confirmed file, and keeps a copy in the cache so that its tablet can still show it.
+    ///
+    /// A power loss could undo a rename, and bring what the cache had made of the file back as unconfirmed.
     pub fn confirm(&self, file: &Outgoing, is_wiped: impl Fn() -> bool) -> Result<()> {
         let path = self.outgoing_path(file);
-        // Counting the cache may take seconds, for which no new file should wait.
-        _ = self.count_cache();
-        let _changing = self.outbox.lock();
-        if !self.move_to_cache(&path, file.0, is_wiped).unwrap_or(false) {
-            remove(&*self.disk, &path)?;
+        if let Ok(Reading::Sound(bytes)) = read(&*self.disk, &path, file.0) {
+            // The cloud has it, so a full disk is no reason to keep it pending.
+            _ = self.keep_copy(file.0, &bytes, is_wiped);
         }
+        let _changing = self.outbox.lock();
+        remove(&*self.disk, &path)?;
         self.queues.outgoing.lock().remove(file);
-        Ok(())
+        // It must not be sent again after a wipe, or after the office has deleted it.
+        Ok(self.disk.sync_dir(&self.root.join(OUT))?)
     }
 }
 

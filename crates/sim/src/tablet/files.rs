@@ -16,6 +16,13 @@ impl Tablet {
         let (world, sim) = (self.world.clone(), self.world.sim.clone());
         while !world.have_faults_ended() {
             sim.sleep_ms(0..1200).await;
+            // Its disk comes back as it was. An empty one would rightly have lost its files.
+            if self.is_dead() {
+                self.stop();
+                if sim.chance(0.3) {
+                    self.disk.lose_power();
+                }
+            }
             let Some(engine) = self.engine()? else { continue };
             self.strike_files()?;
             let any_name = sim.pick(model.lock().files.keys().copied());

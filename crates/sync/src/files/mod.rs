@@ -221,7 +221,11 @@ impl<T: FileFolder> FileSyncer<T> {
         self.queues().outgoing.lock().take_up_all();
         self.queues().wanted.lock().take_up_all();
         loop {
-            sync(call.rest()).await?;
+            // A refused capture or a full disk fails each sync, and needn't keep the files back.
+            let synced = sync(call.rest()).await;
+            if synced.is_err() && self.must_give_way() {
+                return synced;
+            }
             let timed_out = || Error::Timeout { cause: self.last_error() };
             let outcome = tokio::select! {
                 biased;
@@ -230,6 +234,7 @@ impl<T: FileFolder> FileSyncer<T> {
                 () = sleep(call.rest().timeout.unwrap_or(Duration::MAX)) => Err(timed_out().into()),
             };
             call.tell_watcher();
+            synced?;
             match outcome? {
                 Turn::Done => return Ok(self.why_some_stay().map_or(Ok(()), Err)?),
                 Turn::GaveWay => sleep(GIVE_WAY_INTERVAL).await,

@@ -136,6 +136,19 @@ async fn a_file_is_durable_once_saved_though_a_kill_left_its_folder_unsynced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_power_loss_does_not_make_a_confirmed_file_pending_again() {
+    let (site, _) = site_with_files("hold").await;
+    let fresh = site.tablet().await;
+    fresh.sync().await;
+    for (seed, cache_bytes) in (0..16).zip([0, 1 << 20].into_iter().cycle()) {
+        let tablet = fresh.copy(seed).restart(|_, options| options.file_cache_bytes = cache_bytes);
+        tablet.engine.put_file(b"a fault").unwrap();
+        tablet.sync_files().await;
+        assert_eq!(tablet.restart(|disk, _| disk.lose_power()).engine.status().pending_files, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_leave_a_full_disk_the_room_for_captures() {
     let (site, _) = site_with_files("hold").await;
     let tablet = site.tablet().await;
@@ -164,6 +177,18 @@ async fn files_leave_a_full_disk_the_room_for_captures() {
     for photo in &saved {
         assert!(site.file("r", &name_of(photo)).await.as_ref() == Some(photo));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_that_finds_no_room_keeps_no_file_on_the_tablet() {
+    let (site, _) = site_with_files("hold").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    let name = tablet.engine.put_file(b"a fault").unwrap();
+    site.insert_large(100..400).await;
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));
+    assert_eq!(tablet.try_sync_files(MINUTE).await.unwrap_err().kind(), ErrorKind::DiskFull);
+    assert_eq!(site.file("r", &name).await.unwrap(), b"a fault");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,6 @@
-//! Finding the bits that a new region needs, before any of it is encoded.
+//! Finding the bits that a region needs, without encoding all of it.
 //!
-//! More bits for a region that tablets hold make them download it again. So the queries that are hardest on
-//! codes are tried only here, on the records that compete for their tenth place.
+//! The queries that are hardest on codes are tried on just the records that compete for their tenth place.
 
 use rayon::prelude::*;
 

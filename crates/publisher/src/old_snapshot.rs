@@ -49,7 +49,7 @@ impl Layout for Snapshot {
         let OldSnapshot { loss, measured_at, extra_bits, corrected_loss, .. } = old;
         Snapshot {
             trees,
-            codes: CodeQuality { loss, measured_at, extra_bits, corrected_loss },
+            codes: CodeQuality { loss, measured_at, extra_bits, corrected_loss, tried_with: None },
             number: old.number,
             slot: old.slot,
             manifest: old.manifest,

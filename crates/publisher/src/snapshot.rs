@@ -91,6 +91,9 @@ pub struct CodeQuality {
     pub extra_bits: u8,
     /// The loss before the last of those bits, for as long as the loss is still too high.
     pub corrected_loss: Option<f32>,
+    /// The fewest records that it has had at a check since its last trial of hard queries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tried_with: Option<u64>,
 }
 
 impl Snapshot {

@@ -87,11 +87,16 @@ fn directions_that_are_fifty_times_weaker_than_the_rest_keep_recall() {
     assert_recall(&along_weak_directions(Region::imported, 50.0));
 }
 
-/// An open bug: see journal/bugs/open-weak-directions-by-upserts.md.
+/// The publisher tries hard queries each time that a region has doubled.
 #[test]
-#[should_panic(expected = "recall is only")]
 fn directions_that_are_fifty_times_weaker_keep_recall_in_a_region_that_upserts_fill() {
-    assert_recall(&along_weak_directions(Region::published, 50.0));
+    let doubled_since_its_trial: Coder = |metric, vectors| {
+        let (tried, later) = vectors.split_at(vectors.len() / 2);
+        let mut region = Region::imported(metric, tried);
+        later.chunks(500).for_each(|upserts| region.add(upserts));
+        region
+    };
+    assert_recall(&along_weak_directions(doubled_since_its_trial, 50.0));
 }
 
 /// A record's category is this `share` of its length.

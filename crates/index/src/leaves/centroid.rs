@@ -9,6 +9,8 @@ use cellsync_codec::{DIMS, Metric, kmeans};
 use cellsync_kernels::signs::{self, Factors};
 use cellsync_kernels::{Isa, dense};
 
+use super::shared_errors;
+
 /// A group whose radius is under this share of its centroid's length is *tight*. Bytes would blur
 /// its centroid, and the query's shared table its codes, so it keeps floats and takes its own table.
 const TIGHT: f32 = 0.2;
@@ -41,23 +43,32 @@ pub(crate) struct Shape {
     /// The mean squared distance of the members that it was made for. Under dot it is the greatest,
     /// since one long member outweighs any number of short ones.
     pub variance: f32,
-    /// In a loose leaf, the squared distance of the farthest member that it was made for. Any
-    /// other leaf has [`Shape::NO_RADIUS`].
-    pub radius: f32,
+    /// [`Shape::caution`], negated unless the leaf is loose.
+    signed_caution: f32,
 }
 
 impl Shape {
-    pub const NO_RADIUS: f32 = -1.0;
+    /// Makes it a leaf's.
+    pub(super) fn mark(&mut self, caution: f32, is_loose: bool) {
+        self.signed_caution = if is_loose { caution } else { -caution };
+    }
+
+    /// What its codes' errors count for, since they [may all be off together](shared_errors).
+    /// A loose leaf of the leaves' format 8 or 9 has any number here.
+    #[inline]
+    pub fn caution(&self) -> f32 {
+        self.signed_caution.abs().clamp(1.0, shared_errors::MOST_CAUTION)
+    }
 
     /// Whether it is that of a list of spare copies, which the leaves' format 9 had.
     pub fn is_spare(&self) -> bool {
-        self.radius == -2.0
+        self.signed_caution == -2.0
     }
 
     /// Whether its members are strays or came in bulk, so that they may be nearer to other leaves.
     #[inline]
     pub fn is_loose(&self) -> bool {
-        self.radius >= 0.0
+        self.signed_caution >= 0.0
     }
 
     /// Whether the coordinates are floats: see [`TIGHT`].
@@ -99,19 +110,21 @@ impl Centroid {
     pub fn of<'a>(metric: Metric, members: impl Iterator<Item = &'a [f32]> + Clone) -> Centroid {
         let isa = Isa::best();
         let mean = kmeans::mean(members.clone());
-        let [variance, radius] =
-            [metric, Metric::Dot].map(|metric| variance(metric, &mean, members.clone()));
+        let (variance, signed_caution) = (variance(metric, &mean, members), 1.0);
         let square = dense::dot(isa, &mean, &mean);
         if variance <= TIGHT * TIGHT * square {
             return Centroid {
-                shape: Shape { step: 0.0, square, variance, radius },
+                shape: Shape { step: 0.0, square, variance, signed_caution },
                 coordinates: aligned(&mean),
             };
         }
         let mut bytes = vec![0; mean.len()];
         let step = dense::quantize(isa, &mean, origin(mean.len()), &mut bytes);
         let square = dense::dot_i8(isa, &bytes, &bytes) as f32 * step * step;
-        Centroid { shape: Shape { step, square, variance, radius }, coordinates: aligned(&bytes) }
+        Centroid {
+            shape: Shape { step, square, variance, signed_caution },
+            coordinates: aligned(&bytes),
+        }
     }
 
     /// The coordinates of a tight group's centroid.

@@ -18,6 +18,7 @@ mod purge;
 mod query;
 mod rebuild;
 mod route;
+mod shared_errors;
 mod strays;
 mod tree;
 

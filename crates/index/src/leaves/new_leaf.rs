@@ -3,11 +3,11 @@
 use cellsync_codec::Space;
 
 use super::branch::Leaf;
-use super::centroid::{Centroid, Encoder, Shape};
+use super::centroid::{Centroid, Encoder};
 use super::grouping;
 use super::points::Points;
-use super::posting_list;
 use super::tree::{LISTS, Tree};
+use super::{posting_list, shared_errors};
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore};
 use crate::records::{Records, Row};
@@ -45,9 +45,8 @@ impl<'a> Batch<'a> {
     pub fn leaf(&self, space: &Space, cluster: &[usize], is_loose: bool) -> NewLeaf {
         let points = cluster.iter().map(|&at| self.points.get(at));
         let mut centroid = Centroid::of(space.metric(), points.clone());
-        if !is_loose {
-            centroid.shape.radius = Shape::NO_RADIUS;
-        }
+        let caution = shared_errors::caution(&centroid, &Vec::from_iter(points.clone()));
+        centroid.shape.mark(caution, is_loose);
         let mut encoder = Encoder::new(&centroid, space.width(), space.metric());
         let members = cluster.iter().map(|&at| self.rows[at]).zip(points);
         let blob = posting_list::write(space.width(), &[], |_| true, &mut encoder, members);

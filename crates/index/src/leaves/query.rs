@@ -178,7 +178,7 @@ impl PreparedQuery {
             }
             _ => (1.0, distance, shape.variance),
         };
-        CodeTerms { offset: distance, along, error: error(residual, members) }
+        CodeTerms { offset: distance, along, error: shape.caution() * error(residual, members) }
     }
 
     /// Better terms for the codes of records. Under cosine they lie on a sphere, so their distances
@@ -191,7 +191,8 @@ impl PreparedQuery {
         }
         let along = (product / shape.square).max(0.0);
         let offset = distance + (1.0 - along) * (1.0 - shape.square);
-        CodeTerms { offset, along, error: error(1.0 - along * product, shape.variance) }
+        let error = shape.caution() * error(1.0 - along * product, shape.variance);
+        CodeTerms { offset, along, error }
     }
 
     /// The lookup table for the codes around a centroid. Only a tight one need be given.

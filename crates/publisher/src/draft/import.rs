@@ -10,7 +10,6 @@ use futures::TryStreamExt;
 
 use super::Draft;
 use super::changes::{NetChange, NetChanges};
-use super::ground_truth::Purpose;
 use super::last_writer::ImportedCaptures;
 use crate::diff::{Difference, differences};
 use crate::import::{Staged, read_staged};
@@ -77,12 +76,14 @@ impl Draft<'_> {
         self.writer.upload_all().await?;
 
         if self.is_recall_check_due(run.entries) && !self.losses.originals {
-            let purpose =
-                if self.is_first_import(run.entries) { Purpose::Trial } else { Purpose::Check };
+            let purpose = self.next_purpose(run.entries);
             self.truth = Some(self.ground_truth_before(run.first as u64, purpose).await?);
         }
         let arrivals = self.route_all(Some(run).into(), adopts.then_some(&mut captures)).await?;
-        Box::pin(self.try_hard_queries(arrivals.count)).await?;
+        // Any other trial is left to the recall check, which encodes the earlier records again too.
+        if self.is_first_import(arrivals.count) {
+            Box::pin(self.try_hard_queries(arrivals.count)).await?;
+        }
         self.encode(arrivals).await?;
         self.salvage_originals().await?;
         self.stamp_imported(captures).await

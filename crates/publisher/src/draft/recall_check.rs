@@ -47,10 +47,16 @@ impl Draft<'_> {
     async fn check_region(&mut self) -> Result<()> {
         self.snapshot.codes.measured_at = self.snapshot.next_serial;
         let most_loss = self.shared.tuning.most_code_loss;
-        let truth = match self.truth.take() {
-            Some(truth) => truth,
-            None => self.ground_truth_before(self.snapshot.next_serial, Purpose::Check).await?,
-        };
+        if self.truth.is_none() {
+            let purpose = self.next_purpose(0);
+            self.truth = Some(self.ground_truth_before(self.snapshot.next_serial, purpose).await?);
+        }
+        let extra_bits = self.snapshot.codes.extra_bits;
+        Box::pin(self.try_hard_queries(0)).await?;
+        let truth = self.truth.take().expect("it was made above");
+        if self.snapshot.codes.extra_bits > extra_bits {
+            Box::pin(self.encode_anew()).await?;
+        }
         // Probes may share their hits, so one bit can fail to show by chance.
         let mut may_be_chance = false;
         loop {

@@ -1,4 +1,6 @@
-//! Choosing a region's bits in its first import, while that makes no tablet download anything again.
+//! Choosing a region's bits by hard queries, whenever it has doubled.
+//!
+//! More bits make tablets download the region again, but then no more than they needed for its growth.
 
 use std::collections::BTreeSet;
 
@@ -6,14 +8,25 @@ use cellsync_codec::{Budget, TrialQuery, extra_bits_needed};
 use cellsync_store::{Error, Result};
 
 use super::Draft;
-use super::ground_truth::GroundTruth;
+use super::ground_truth::{GroundTruth, Purpose};
 use crate::metadata::points_of;
 
 /// An import counts as the first if it has this many times the records that its region keeps.
 const FIRST_IMPORT: u64 = 16;
 
 impl Draft<'_> {
-    /// Whether an import of so many records chooses the region's bits.
+    /// What the next ground truth is for, once the region has `arriving` more records.
+    pub(super) fn next_purpose(&mut self, arriving: u64) -> Purpose {
+        // A region of an earlier release counts as tried, or an upgrade would make its fleet download it.
+        let held = self.snapshot.manifest.count;
+        let unknown = if held < self.shared.tuning.cell_records { 0 } else { held };
+        let tried_with = self.snapshot.codes.tried_with.unwrap_or(unknown).min(held);
+        self.snapshot.codes.tried_with = Some(tried_with);
+        let has_doubled = self.metadata.count() + arriving >= 2 * tried_with;
+        if has_doubled || self.is_first_import(arriving) { Purpose::Trial } else { Purpose::Check }
+    }
+
+    /// Whether the records that are there are too few to be encoded again for an import of so many.
     pub(super) fn is_first_import(&self, arriving: u64) -> bool {
         arriving >= FIRST_IMPORT * self.metadata.count()
     }
@@ -45,6 +58,7 @@ impl Draft<'_> {
         let extra_bits = self.shared.offload(choose).await?;
         tracing::info!(region = self.region.name, extra_bits, "chose a region's bits");
         self.snapshot.codes.extra_bits = extra_bits;
+        self.snapshot.codes.tried_with = Some(records);
         Ok(())
     }
 }

@@ -24,24 +24,39 @@ async fn importing_a_region_again_mends_its_codes_only_if_they_lose_too_much() {
     assert!(import(&world, &strict).await.0 > 0);
 }
 
+/// Two directions are weak, and neither is a dimension.
+fn with_weak_directions(world: &mut World, count: u32) -> Vec<RawRecord> {
+    let mut records = world.records(0..count);
+    for vector in records.iter_mut().map(|it| &mut it.vector) {
+        vector.fill_with(|| world.rng.random_range(-1.0..1.0));
+        vector[..4].chunks_mut(2).for_each(|pair| pair[1] = pair[0] + pair[1] / 50.0);
+        let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter_mut().for_each(|value| *value /= length);
+    }
+    records
+}
+
 #[tokio::test(start_paused = true)]
-async fn only_a_first_import_takes_the_bits_that_hard_queries_need() {
-    for (earlier, is_first) in [(100, true), (500, false)] {
-        let mut world = World::new(1, small());
-        let (node, mut records) = (world.node(), world.records(0..2500));
-        for vector in records.iter_mut().map(|it| &mut it.vector) {
-            vector.fill_with(|| world.rng.random_range(-1.0..1.0));
-            // Two directions are weak, and neither is a dimension.
-            vector[..4].chunks_mut(2).for_each(|pair| pair[1] = pair[0] + pair[1] / 50.0);
-            let length = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
-            vector.iter_mut().for_each(|value| *value /= length);
+async fn a_region_takes_the_bits_that_hard_queries_need_once_it_has_doubled_and_no_sooner() {
+    for (earlier, has_doubled) in [(100, true), (500, true), (1250, true), (1300, false)] {
+        for is_import in [true, false] {
+            let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..small() });
+            let (lenient, mut records) = (world.node(), with_weak_directions(&mut world, 2500));
+            let later = records.split_off(earlier);
+            world.log(records.into_iter().map(Change::Upsert));
+            world.publish(&lenient).await;
+
+            world.tuning = small();
+            let node = world.node();
+            match is_import {
+                true => world.import(&node, later).await,
+                false => world.log(later.into_iter().map(Change::Upsert)),
+            }
+            world.publish(&node).await;
+            let region = node.region(REGION);
+            let codes = &region.refresh().await.unwrap().codes;
+            assert_eq!(codes.extra_bits > 0, has_doubled, "{earlier}, {is_import}: {codes:?}");
+            assert_eq!(region.verify().await.unwrap(), [""; 0]);
         }
-        let imported = records.split_off(earlier);
-        world.log(records.into_iter().map(Change::Upsert));
-        world.publish(&node).await;
-        world.import(&node, imported).await;
-        world.publish(&node).await;
-        let codes = &node.region(REGION).refresh().await.unwrap().codes;
-        assert_eq!(codes.extra_bits > 0, is_first, "{earlier}: {codes:?}");
     }
 }

@@ -126,7 +126,7 @@ The allowance fell from 0.035 to 0.025, in the trial and in the check, to leave 
 | One | 9.34 | 0.998 | 0.985 | 0.967 |
 
 **What was left.** 2M texts and other models were not tried. Queries in random directions are harder behind hidden hits than a region's own records are. By the last column they would cost a full tablet a second bit, and so about
-all of its 1 GB, so they are not among the trial's. A region that grows by small writes, or far beyond its first import, keeps the bits that it had.
+all of its 1 GB, so they are not among the trial's. A region that grew by small writes, or far beyond its first import, kept the bits that it had, until [each doubling got a trial](bugs/weak-directions-by-upserts.md).
 
 ## Telling old codes
 

@@ -25,4 +25,7 @@ A reassignment would then make tablets download finer codes for regions that the
 NumPy's cosines got 0.934 to 0.946 in the first column, so those records count as ties. Squared differences in float32 do rank them all, but no score that a user sees could show it.
 From 0.003 to about 0.02 float32 keeps the promise and the codes don't. That part stays open.
 
+**Could another design do better?** Not one whose codes depend on their own region alone. There the variant is one more Gaussian record, and today's codes are within 0.3 bits of the rate-distortion bound, where about three
+bits are lacking. One with sight of the other regions could, so this is a limit of cost and not of information.
+
 **Tests.** `lone_duplicates_whose_cosines_float32_cannot_rank_are_ties` passes. `lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall`, now at 0.005, is expected to fail.

@@ -18,4 +18,4 @@ Two more for everyone would add 192 MB to a full tablet, and directions that are
 
 **Cost.** Such a region takes the bits in the table. Only MiniLM was tried of the real models, and it took a bit at most.
 
-**Tests.** `directions_that_are_fifty_times_weaker_than_the_rest_keep_recall`, `empty_directions_are_not_weak_and_hide_no_weak_ones` and `only_a_first_import_takes_the_bits_that_hard_queries_need`.
+**Tests.** `directions_that_are_fifty_times_weaker_than_the_rest_keep_recall`, `empty_directions_are_not_weak_and_hide_no_weak_ones` and `a_region_takes_the_bits_that_hard_queries_need_once_it_has_doubled_and_no_sooner`.

@@ -60,7 +60,8 @@ mod tests {
     fn only_members_that_span_few_dimensions_get_a_wider_margin() {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let mut caution_in = |dim: usize| {
-            let mut value = |at| if at % 64 < dim { random.random_range(-1.0..1.0) } else { 0.0 };
+            let mut value =
+                |at: usize| if at % 64 < dim { random.random_range(-1.0..1.0) } else { 0.0 };
             let points = Vec::from_iter((0..500 * 64).map(&mut value));
             let members = Vec::from_iter(points.chunks(64));
             caution(&Centroid::of(Metric::L2, members.iter().copied()), &members)

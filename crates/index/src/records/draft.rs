@@ -9,7 +9,7 @@ use bytes::Bytes;
 use cellsync_codec::{AnchorId, Cell, CellSum, Key, Member, Record};
 use cellsync_host::fetch_all;
 
-use super::field_index::SHARD_ROWS;
+use super::field_index::{FreshTexts, SHARD_ROWS};
 use super::keys::Entry;
 use super::pages::{PageWriter, STRIPE_ROWS, stripe_rows};
 use super::{FETCH_GAP_BYTES, Records, Row, anchors, is_set};
@@ -42,7 +42,10 @@ pub(crate) struct Draft {
     pub records: Records,
     new_rows: PageWriter,
     new_cells: Vec<Cell>,
+    new_texts: FreshTexts,
     new_keys: BTreeSet<Entry>,
+    /// These join the others at a look-up. A long load has none, and sorts them all at once.
+    unsorted_keys: Vec<Entry>,
     changed_anchors: BTreeSet<BlobId>,
 }
 
@@ -52,7 +55,9 @@ impl Draft {
             records,
             new_rows: PageWriter::default(),
             new_cells: Vec::new(),
+            new_texts: FreshTexts::default(),
             new_keys: BTreeSet::new(),
+            unsorted_keys: Vec::new(),
             changed_anchors: BTreeSet::new(),
         }
     }
@@ -94,6 +99,7 @@ impl Draft {
         let digest = record.digest();
         self.new_rows.push(Some((record, digest)));
         self.new_cells.push(cell);
+        self.new_texts.push(row, record);
         self.records.set_live(row, true);
         self.records.note_owner(record.id);
         self.records.sums.at(cell.into()).add(digest);
@@ -102,7 +108,7 @@ impl Draft {
             self.flush_rows(store)?;
             // In a huge commit, index the pages while they are still in the cache.
             if (row + 1 - self.records.field_index.end) as usize >= SHARD_ROWS {
-                self.records.index_new_rows(store)?;
+                self.records.index_new_rows(&mut self.new_texts, store)?;
             }
         }
         Ok(())
@@ -114,8 +120,12 @@ impl Draft {
     }
 
     pub(super) fn add_key(&mut self, entry: Entry, store: &mut BlobStore) -> Result<()> {
-        self.new_keys.insert(entry);
-        if self.new_keys.len() < MOST_NEW_KEYS { Ok(()) } else { self.flush_keys(store) }
+        self.unsorted_keys.push(entry);
+        if self.new_keys.len() + self.unsorted_keys.len() < MOST_NEW_KEYS {
+            Ok(())
+        } else {
+            self.flush_keys(store)
+        }
     }
 
     /// Removes the record of each cell with each key, and says how many there were.
@@ -170,7 +180,8 @@ impl Draft {
         self.try_find(keys, store).ok_or_else(damaged_since_check)
     }
 
-    fn try_find(&self, keys: &[Key], store: &mut BlobStore) -> Option<Vec<Found>> {
+    fn try_find(&mut self, keys: &[Key], store: &mut BlobStore) -> Option<Vec<Found>> {
+        self.new_keys.extend(self.unsorted_keys.drain(..));
         let mut found = Vec::new();
         for (position, &Key(key)) in keys.iter().enumerate() {
             if position.is_multiple_of(KEYS_PER_FETCH) {
@@ -253,7 +264,7 @@ impl Draft {
     /// Puts all that waits in the blob store, which makes `records` whole.
     pub fn flush(&mut self, store: &mut BlobStore) -> Result<()> {
         self.flush_rows(store)?;
-        self.records.index_new_rows(store)?;
+        self.records.index_new_rows(&mut self.new_texts, store)?;
         self.flush_keys(store)?;
         self.flush_anchors(store)?;
         self.records.live.save(store)?;
@@ -276,11 +287,15 @@ impl Draft {
     }
 
     fn flush_keys(&mut self, store: &mut BlobStore) -> Result<()> {
-        if self.new_keys.is_empty() {
+        let mut new = std::mem::take(&mut self.unsorted_keys);
+        new.extend(std::mem::take(&mut self.new_keys));
+        if new.is_empty() {
             return Ok(());
         }
+        new.sort_unstable();
+        new.dedup();
         let Records { keys, live, .. } = &mut self.records;
-        keys.add(std::mem::take(&mut self.new_keys).into_iter(), |row| is_set(live, row), store)
+        keys.add(new.into_iter(), |row| is_set(live, row), store)
     }
 
     fn flush_anchors(&mut self, store: &mut BlobStore) -> Result<()> {

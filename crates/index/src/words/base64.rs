@@ -16,6 +16,9 @@ const LEAST_LINE_BYTES: usize = 60;
 
 /// `text` with each stretch of base64 as one unbroken run, which makes it a hash.
 pub(super) fn unbroken(text: &str) -> Cow<'_, str> {
+    if text.len() < LEAST_BYTES && !text.contains('=') {
+        return text.into();
+    }
     let (mut edited, mut copied, mut start) = (String::new(), 0, 0);
     while start + LEAST_PADDED_BYTES <= text.len() {
         let end = start + stretch_len(&text.as_bytes()[start..]);

@@ -112,6 +112,14 @@ fn commas_of_long_numbers(text: &str) -> Vec<usize> {
     commas
 }
 
+/// It is quick, and only such a text has [`other_readings`].
+pub(super) fn may_have_point_before_digit(text: &str) -> bool {
+    let pairs = text.bytes().zip(text.bytes().skip(1));
+    pairs.fold(false, |any, (point, next)| {
+        any | matches!(point, b'.' | b',') & (next.is_ascii_digit() | !next.is_ascii())
+    })
+}
+
 /// `text` without the commas that may group thousands, with spaces for the decimal points that may
 /// part two numbers, and with zeros before the stops that may be decimal. Each is left out if it has none.
 pub(super) fn other_readings(text: &str) -> impl Iterator<Item = String> {

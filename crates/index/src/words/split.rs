@@ -6,7 +6,9 @@
 use std::cell::Cell;
 
 use super::base64::unbroken;
-use super::decimals::{is_decimal_point, is_leading_point, other_readings};
+use super::decimals::{
+    is_decimal_point, is_leading_point, may_have_point_before_digit, other_readings,
+};
 use super::fold::{Class, Gap, ZERO_WIDTH_SPACE, ascii_digit, push_folded, without_accents};
 use super::term::{TERM_BYTES, Term};
 
@@ -53,11 +55,13 @@ impl Split {
     fn for_each_reading(text: &str, mut read: impl FnMut(&Split)) {
         let mut read_numbers = |plain: &str| {
             Split::with_plain(plain, &mut read);
-            other_readings(plain).for_each(|other| Split::with_plain(&other, &mut read));
+            if may_have_point_before_digit(plain) {
+                other_readings(plain).for_each(|other| Split::with_plain(&other, &mut read));
+            }
         };
         let text = unbroken(text);
         let plain = without_accents(&text);
-        if plain.contains(ZERO_WIDTH_SPACE) {
+        if !plain.is_ascii() && plain.contains(ZERO_WIDTH_SPACE) {
             [" ", ""].iter().for_each(|it| read_numbers(&plain.replace(ZERO_WIDTH_SPACE, it)));
         } else {
             read_numbers(&plain);
@@ -114,8 +118,12 @@ impl Split {
         gap_before: Gap,
         follows_point: bool,
     ) -> &'t str {
-        let (start, mut len) = (self.folded.len(), 0);
-        for character in text.chars().take_while(|&character| Class::of(character) == class) {
+        let start = self.folded.len();
+        let is_in_piece = |&byte: &u8| byte.is_ascii() && Class::of(byte.into()) == class;
+        let mut len = text.bytes().take_while(is_in_piece).count();
+        self.folded.extend(text.as_bytes()[..len].iter().map(u8::to_ascii_lowercase));
+        for character in text[len..].chars().take_while(|&character| Class::of(character) == class)
+        {
             len += character.len_utf8();
             if character.is_ascii() {
                 self.folded.push(character.to_ascii_lowercase() as u8);

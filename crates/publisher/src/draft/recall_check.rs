@@ -51,6 +51,7 @@ impl Draft<'_> {
             let purpose = self.next_purpose(0);
             self.truth = Some(self.ground_truth_before(self.snapshot.next_serial, purpose).await?);
         }
+        self.flush().await?;
         let extra_bits = self.snapshot.codes.extra_bits;
         Box::pin(self.try_hard_queries(0)).await?;
         let truth = self.truth.take().expect("it was made above");

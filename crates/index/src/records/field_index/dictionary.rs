@@ -7,14 +7,18 @@
 //! a key that the shard lacks, as most shards lack any one asset.
 
 use std::cmp::Ordering;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use cellsync_host::fetch_all;
 use cellsync_kernels::{prefetch, prefetch_start};
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::postings::{Bitmap, Matches, Postings, PostingsWriter};
+use super::rows_by_key::RowsByKey;
 use super::shard::{Sections, section, values};
 use crate::records::FETCH_GAP_BYTES;
 
@@ -25,6 +29,8 @@ const BLOOM_KEYS_PER_WORD: usize = 8;
 const WHOLE_BYTES_PER_ROW: usize = 8;
 /// What a truncated key keeps after it has become unique.
 const TRUNCATED_BYTES: usize = 4;
+/// The heap for a distinct key, beside its bytes.
+const KEY_BYTES: usize = 12;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -314,77 +320,91 @@ fn common_prefix(a: &[u8], b: &[u8]) -> usize {
     a.iter().zip(b).take_while(|(a, b)| a == b).count()
 }
 
-/// A column of keys in the making.
+#[inline]
+fn key_in<'a>(bytes: &'a [u8], ends: &[u32], number: u32) -> &'a [u8] {
+    let start = number.checked_sub(1).map_or(0, |last| ends[last as usize]);
+    &bytes[start as usize..ends[number as usize] as usize]
+}
+
+/// A column of keys in the making. Most columns repeat their keys, so each is kept and sorted once.
 #[derive(Default)]
 pub(super) struct DictionaryWriter {
     bytes: Vec<u8>,
-    /// In the order of their rows.
-    keys: Vec<StoredKey>,
-}
-
-#[derive(Clone, Copy)]
-struct StoredKey {
-    offset: u32,
-    len: u16,
-    row: u16,
+    /// Where each distinct key ends in those, by its number.
+    ends: Vec<u32>,
+    numbers: HashTable<u32>,
+    /// The number of each key that was pushed, and its row.
+    occurrences: Vec<(u32, u16)>,
 }
 
 impl DictionaryWriter {
-    /// Returns the bytes of heap that it took.
+    /// Returns the key's number. Those count up from 0, and so do rows.
     pub fn push(&mut self, row: u16, key: &[u8]) -> usize {
-        self.keys.push(StoredKey { offset: self.bytes.len() as u32, len: key.len() as u16, row });
-        self.bytes.extend(key);
-        size_of::<StoredKey>() + key.len()
+        let DictionaryWriter { bytes, ends, numbers, occurrences } = self;
+        let key_of = |&number: &u32| key_in(bytes, ends, number);
+        let hash = |key: &[u8]| FxBuildHasher.hash_one(key);
+        let entry = numbers.entry(hash(key), |it| key_of(it) == key, |it| hash(key_of(it)));
+        let number = *entry.or_insert(ends.len() as u32).get();
+        if number as usize == ends.len() {
+            bytes.extend_from_slice(key);
+            ends.push(bytes.len() as u32);
+        }
+        occurrences.push((number, row));
+        number as usize
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.bytes.len() + KEY_BYTES * self.ends.len() + size_of_val(&self.occurrences[..])
     }
 
     /// Each row and key, as they came.
     pub fn pushed(&self) -> impl Iterator<Item = (u16, &[u8])> {
-        self.keys.iter().map(|stored| (stored.row, self.key(stored)))
+        self.occurrences.iter().map(|&(number, row)| (row, self.key(number)))
     }
 
-    fn key(&self, stored: &StoredKey) -> &[u8] {
-        &self.bytes[stored.offset as usize..][..stored.len.into()]
+    /// The distinct keys.
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        (0..self.ends.len() as u32).map(|number| self.key(number))
+    }
+
+    fn key(&self, number: u32) -> &[u8] {
+        key_in(&self.bytes, &self.ends, number)
     }
 
     /// What all of its keys start with.
     fn common(&self) -> &[u8] {
-        let keys = self.keys.iter().map(|stored| self.key(stored));
-        keys.reduce(|common, key| &common[..common_prefix(common, key)]).unwrap_or_default()
+        self.keys().reduce(|common, key| &common[..common_prefix(common, key)]).unwrap_or_default()
     }
 
-    /// By key, and then by row. Most are put in order by their leads alone.
-    fn sorted(&self, common: usize) -> Vec<StoredKey> {
-        let with_lead = |stored: &StoredKey| (lead(&self.key(stored)[common..]), *stored);
-        let mut keys: Vec<_> = self.keys.iter().map(with_lead).collect();
-        keys.sort_by_key(|&(lead, _)| lead);
+    /// The keys' numbers, in the keys' order. Most are put in order by their leads alone.
+    fn sorted(&self, common: usize) -> Vec<u32> {
+        let mut keys = Vec::from_iter(self.keys().map(|key| lead(&key[common..])).zip(0..));
+        keys.sort_unstable_by_key(|&(lead, _)| lead);
         for ties in keys.chunk_by_mut(|a, b| a.0 == b.0) {
-            ties.sort_by_key(|(_, stored)| self.key(stored));
+            ties.sort_unstable_by_key(|&(_, number)| self.key(number));
         }
-        keys.into_iter().map(|(_, stored)| stored).collect()
+        keys.into_iter().map(|(_, number)| number).collect()
     }
 
     pub fn finish(&self, shard_rows: usize) -> Sections<Vec<u8>> {
         let (mut blocks, mut entries) = (Vec::new(), Vec::new());
-        let (mut postings, mut rows) = (PostingsWriter::new(shard_rows), Vec::new());
-        let common = self.common();
+        let (mut postings, common) = (PostingsWriter::new(shard_rows), self.common());
         let sorted = self.sorted(common.len());
-        let groups = Vec::from_iter(sorted.chunk_by(|a, b| self.key(a) == self.key(b)));
-        let mut bloom = vec![0u64; groups.len().div_ceil(BLOOM_KEYS_PER_WORD)];
+        let mut by_key = RowsByKey::new(self.occurrences.iter().copied(), sorted.len());
+        let mut bloom = vec![0u64; sorted.len().div_ceil(BLOOM_KEYS_PER_WORD)];
         let mut shared = 0;
-        for (number, group) in groups.iter().enumerate() {
-            let (key, position) = (self.key(&group[0]), postings.len());
+        for (number, &key_number) in sorted.iter().enumerate() {
+            let (key, position) = (self.key(key_number), postings.len());
             let (word, bits) = bloom_bits(key, bloom.len());
             bloom[word] |= bits;
-            rows.clear();
-            rows.extend(group.iter().map(|stored| stored.row));
-            rows.dedup();
+            let rows = by_key.take(key_number);
             let is_frequent = postings.is_frequent(rows.len());
             if is_frequent {
-                postings.push_frequent(&rows);
+                postings.push_frequent(rows);
             } else {
                 rows.iter().for_each(|&row| postings.push(row));
             }
-            let next = groups.get(number + 1).map_or(&[][..], |group| self.key(&group[0]));
+            let next = sorted.get(number + 1).map_or(&[][..], |&next| self.key(next));
             let shared_with_next = common_prefix(key, next);
             let unique = shared.max(shared_with_next).max(common.len()) + 1;
             let is_truncated =

@@ -7,10 +7,12 @@
 
 mod checks;
 mod dictionary;
+mod fresh;
 mod payload;
 mod places;
 mod postings;
 mod rare_paths;
+mod rows_by_key;
 mod shard;
 mod time;
 mod value;
@@ -27,9 +29,11 @@ use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::words::{PayloadTerms, TermCache};
 use checks::ShardChecks;
 pub(crate) use dictionary::{Dictionary, push_varint, take_varint};
+pub(super) use fresh::FreshTexts;
 pub(crate) use payload::Payload;
 pub(crate) use places::{Circle, Places};
 pub(crate) use postings::{Bitmap, Matches, no_rows, set};
+pub(super) use rows_by_key::RowsByKey;
 use shard::ShardWriter;
 pub(crate) use shard::{SHARD_ROWS, Shard};
 pub(crate) use time::{Clock, DATE_BYTES, NO_TIME, Time, Zone};
@@ -130,7 +134,11 @@ impl Records {
     }
 
     /// Indexes the new rows, together with the last shards that are not much longer.
-    pub(super) fn index_new_rows(&mut self, store: &mut BlobStore) -> Result<()> {
+    pub(super) fn index_new_rows(
+        &mut self,
+        fresh: &mut FreshTexts,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         let (mut start, end) = (self.field_index.end, self.end() / WORD_ROWS * WORD_ROWS);
         for shard in self.field_index.shards.iter().rev().take_while(|shard| !shard.is_full()) {
             let rows = shard.rows();
@@ -140,7 +148,9 @@ impl Records {
             }
         }
         self.field_index.set_end(end);
-        self.index(start..end, store)
+        let outcome = self.index_with(start..end, fresh, store);
+        fresh.clear();
+        outcome
     }
 
     /// A shard's worth of rows to index again: ones that have no shard, or ones whose shard has
@@ -166,7 +176,16 @@ impl Records {
     }
 
     /// Replaces the shards that start in `rows`.
-    pub(super) fn index(&mut self, mut rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
+    pub(super) fn index(&mut self, rows: Range<Row>, store: &mut BlobStore) -> Result<()> {
+        self.index_with(rows, &FreshTexts::default(), store)
+    }
+
+    fn index_with(
+        &mut self,
+        mut rows: Range<Row>,
+        fresh: &FreshTexts,
+        store: &mut BlobStore,
+    ) -> Result<()> {
         let is_replaced = |shard: &mut Shard| rows.contains(&shard.rows().start);
         for shard in self.field_index.shards.extract_if(.., is_replaced) {
             let first = shard.rows().start;
@@ -178,8 +197,13 @@ impl Records {
             let Range { start: first, end } = first_shard_of(rows.clone());
             let mut shard = ShardWriter::default();
             while rows.start < end && !shard.is_full() {
-                let live = self.live_among(rows.start..rows.start + WORD_ROWS);
-                self.visit(live, |row, record| shard.push((row - first) as u16, record));
+                let word = rows.start..rows.start + WORD_ROWS;
+                let mut push = |row: Row, texts: [&str; 2]| shard.push((row - first) as u16, texts);
+                if fresh.has_all(&word) {
+                    self.live_among(word).for_each(|row| push(row, fresh.get(row)));
+                } else {
+                    self.visit(self.live_among(word), |row, it| push(row, [it.id, it.payload]));
+                }
                 rows.start += WORD_ROWS;
             }
             let ([id, words_id], (fields, words)) =

@@ -107,8 +107,11 @@ impl<Visit: FnMut(Option<&str>, &str)> Walk<'_, Visit> {
         if !is_shadowed {
             (self.visit)(Some(path), json);
         }
+        let mut inner = String::with_capacity(path.len() + 32);
         for (name, json) in Payload::parse(json).fields() {
-            self.field(&[path, name].join("."), names + 1, json);
+            inner.clear();
+            inner.extend([path, ".", name]);
+            self.field(&inner, names + 1, json);
         }
     }
 }

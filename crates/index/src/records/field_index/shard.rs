@@ -9,7 +9,6 @@ use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
-use cellsync_codec::Record;
 use cellsync_host::fetch;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -22,7 +21,7 @@ use super::postings::Matches;
 use super::rare_paths::{FREE_PATHS, RarePaths, hash_of};
 use super::time::{Time, Zone, zoned_key};
 use super::value::{Kind, Value, with_value};
-use crate::records::word_index::WordWriter;
+use crate::records::word_index::{WordField, WordWriter};
 use crate::records::{Row, set_bits};
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
@@ -185,32 +184,47 @@ pub(super) struct ShardWriter {
 
 #[derive(Default)]
 struct FieldWriter {
-    keys: BTreeMap<Kind, DictionaryWriter>,
+    /// It seldom has more than one.
+    keys: Vec<(Kind, DictionaryWriter)>,
     places: Option<PlacesWriter>,
+    words: Option<WordField>,
 }
 
 impl FieldWriter {
-    fn push(&mut self, row: u16, value: Value<'_>) -> usize {
-        match value {
-            Value::Key(kind, key) => self.keys.entry(kind).or_default().push(row, key),
-            Value::Place(place) => self.places.get_or_insert_default().push(row, place),
+    /// Returns the bytes of heap that its columns took.
+    fn push(&mut self, row: u16, path: &str, value: Value<'_>, words: &mut WordWriter) -> usize {
+        let (kind, key) = match value {
+            Value::Key(kind, key) => (kind, key),
+            Value::Place(place) => return self.places.get_or_insert_default().push(row, place),
+        };
+        let at = self.keys.iter().position(|column| column.0 == kind).unwrap_or_else(|| {
+            self.keys.reserve_exact(1);
+            self.keys.push((kind, DictionaryWriter::default()));
+            self.keys.len() - 1
+        });
+        let keys = &mut self.keys[at].1;
+        let (before, number) = (keys.heap_bytes(), keys.push(row, key));
+        if kind == Kind::Text {
+            let field = self.words.get_or_insert_with(|| words.new_field(path));
+            words.push_string(row, field, number, key);
         }
+        keys.heap_bytes() - before
     }
 }
 
 impl ShardWriter {
-    pub fn push(&mut self, row: u16, record: Record<'_>) {
-        Payload::for_each_item(record.payload, |path, item| {
-            let Some(path) = path else { return self.words.push_item(row, None, item) };
+    pub fn push(&mut self, row: u16, [id, payload]: [&str; 2]) {
+        Payload::for_each_item(payload, |path, item| {
+            let Some(path) = path else { return self.words.push_item(item) };
             with_value(item, |value| {
-                let has_columns = self.push_field(row, path, value);
-                if let Value::Key(Kind::Text, _) = value {
-                    self.words.push_item(row, has_columns.then_some(path), item);
+                if !self.push_field(row, path, value) && matches!(value, Value::Key(Kind::Text, _))
+                {
+                    self.words.push_item(item);
                 }
             });
         });
         self.words.end_record(row);
-        if let Some((owner, _)) = record.id.split_once('/') {
+        if let Some((owner, _)) = id.split_once('/') {
             self.push_value(row, "", Value::Key(Kind::Owner, owner.as_bytes()));
         }
         self.records += 1;
@@ -231,10 +245,10 @@ impl ShardWriter {
 
     fn push_value(&mut self, row: u16, name: &str, value: Value<'_>) {
         self.heap_bytes += match self.fields.get_mut(name) {
-            Some(field) => field.push(row, value),
+            Some(field) => field.push(row, name, value, &mut self.words),
             None => {
                 let field = self.fields.entry(name.to_owned()).or_default();
-                COLUMN_BYTES + name.len() + field.push(row, value)
+                COLUMN_BYTES + name.len() + field.push(row, name, value, &mut self.words)
             }
         };
     }
@@ -251,8 +265,9 @@ impl ShardWriter {
     fn finish_columns(&mut self, rows: Row) -> Vec<u8> {
         let (records, is_full) = (self.records, self.is_full().into());
         let mut columns = BTreeMap::new();
-        for (field, FieldWriter { keys, places }) in std::mem::take(&mut self.fields) {
-            let times = keys.get(&Kind::Text).and_then(|it| columns_of_times(it, rows as usize));
+        for (field, FieldWriter { keys, places, .. }) in std::mem::take(&mut self.fields) {
+            let strings = keys.iter().find(|(kind, _)| *kind == Kind::Text);
+            let times = strings.and_then(|(_, it)| columns_of_times(it, rows as usize));
             for (kind, sections) in times.into_iter().flatten() {
                 columns.insert((kind, field.clone()), sections);
             }
@@ -288,7 +303,7 @@ fn columns_of_times(
     strings: &DictionaryWriter,
     rows: usize,
 ) -> Option<[(Kind, Sections<Vec<u8>>); 2]> {
-    strings.pushed().find_map(|(_, text)| Time::parse(text))?;
+    strings.keys().find_map(Time::parse)?;
     let (mut times, mut zones) = (DictionaryWriter::default(), BTreeSet::new());
     for (row, text) in strings.pushed() {
         let (zone, key) = zoned_key(text);

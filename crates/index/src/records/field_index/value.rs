@@ -44,6 +44,7 @@ pub(crate) fn with_value(json: &str, visit: impl FnOnce(Value<'_>)) -> Option<()
             let place: Place = serde_json::from_str(json).ok()?;
             (place.lat.abs() <= 90.0).then(|| visit(Value::Place(place)))?;
         }
+        [b'"', text @ .., b'"'] if !text.contains(&b'\\') => visit(Value::Key(Kind::Text, text)),
         [b'"', ..] => {
             let Text(text) = serde_json::from_str(json).ok()?;
             visit(Value::Key(Kind::Text, text.as_bytes()));

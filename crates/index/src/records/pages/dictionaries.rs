@@ -65,11 +65,13 @@ impl Dictionaries {
                 .sum()
         };
         let newest = self.0.values().rev().take(TRIED_DICTIONARIES).cloned();
-        let best = newest
-            .chain(former)
-            .map(|one| (trial_bytes(&one), one))
-            .min_by_key(|&(bytes, _)| bytes);
-        let is_due = best.is_none() || stripe.is_multiple_of(TRAIN_EVERY_STRIPES);
+        let mut known = Vec::from_iter(newest.chain(former));
+        let is_due = known.is_empty() || stripe.is_multiple_of(TRAIN_EVERY_STRIPES);
+        if known.len() == 1 && !is_due {
+            return Ok(known.pop());
+        }
+        let tried = known.into_iter().map(|one| (trial_bytes(&one), one));
+        let best = tried.min_by_key(|&(bytes, _)| bytes);
         // On a full disk, a page that is written again must only shrink.
         let trained = (is_due && store.may_grow()).then(|| self.train(&long)).flatten();
         let is_better =

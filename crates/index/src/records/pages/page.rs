@@ -164,6 +164,9 @@ impl PageWriter {
 
     /// Adds all the rows of `other`.
     pub(super) fn append(&mut self, other: PageWriter) {
+        if self.rows.is_empty() {
+            return *self = other;
+        }
         self.codes.extend(other.codes);
         self.rows.extend(other.rows);
     }

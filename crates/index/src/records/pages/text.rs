@@ -8,7 +8,7 @@ use std::fmt;
 
 use cellsync_codec::{MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Record};
 use zstd::bulk::Compressor;
-use zstd::zstd_safe::{CParameter, DCtx, DDict};
+use zstd::zstd_safe::{CParameter, DCtx, DDict, compress_bound};
 
 pub(super) const MAX_TEXT_BYTES: usize = 1 + MAX_ID_BYTES + MAX_PAYLOAD_BYTES;
 /// A shorter text is not worth a frame.
@@ -69,10 +69,11 @@ impl Dictionary {
     pub fn compress<'a>(&self, texts: impl Iterator<Item = &'a [u8]>) -> Vec<Vec<u8>> {
         let mut zstd = Compressor::with_dictionary(LEVEL, &self.bytes).expect("it has been parsed");
         zstd.set_parameter(CParameter::DictIdFlag(false)).expect("zstd has this parameter");
+        let mut frame = Vec::with_capacity(compress_bound(MAX_TEXT_BYTES));
         let compress = |text: &[u8]| {
-            let frame = (text.len() >= LEAST_COMPRESSED_BYTES).then(|| zstd.compress(text).ok());
-            let stored =
-                frame.as_ref().and_then(|frame| frame.as_ref()?.strip_prefix(&FRAME_START));
+            let is_compressed = text.len() >= LEAST_COMPRESSED_BYTES
+                && zstd.compress_to_buffer(text, &mut frame).is_ok();
+            let stored = frame.strip_prefix(&FRAME_START).filter(|_| is_compressed);
             stored.filter(|stored| stored.len() < text.len()).unwrap_or(text).to_vec()
         };
         texts.map(compress).collect()

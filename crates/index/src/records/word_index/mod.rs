@@ -22,7 +22,7 @@ use crate::search::Workers;
 use crate::words::Term;
 use node::{Entries, Link, Node};
 pub(crate) use rows::Rows;
-pub(super) use writer::WordWriter;
+pub(super) use writer::{WordField, WordWriter};
 
 /// A node starts to load this long before it is read.
 const NODES_AHEAD: usize = 3;

@@ -1,10 +1,11 @@
 //! Makes one shard's word index from its records' payloads.
 
-use rustc_hash::FxHashMap;
+use std::ops::Range;
 
 use super::node::TreeWriter;
 use super::rows::Rows;
 use super::vocabulary::{FieldTerm, Vocabulary};
+use crate::records::field_index::RowsByKey;
 use crate::words::{BREVITY_BITS, Term, brevity, for_each_string, for_each_term};
 
 /// The number of the field that holds brevity, and the strings which no path reaches.
@@ -17,73 +18,97 @@ pub(crate) struct WordWriter {
     vocabulary: Vocabulary,
     /// The numbers of each record's terms.
     occurrences: Vec<u32>,
-    /// Each record's row, and where its occurrences end.
-    records: Vec<(u16, u32)>,
-    /// By [`Term::of_field`].
-    fields: FxHashMap<Term, Field>,
+    /// Each record's row, and its occurrences.
+    records: Vec<(u16, Range<u32>)>,
+    fields: u32,
     /// The terms of the record that is being added, and how many of them only stand for a field.
     pending: Vec<FieldTerm>,
     field_terms: usize,
+    /// The occurrences that it repeats, since its strings have been met before.
+    repeated: Vec<Range<u32>>,
+    /// How many distinct strings all the fields have.
+    strings: usize,
     /// The rows that have each bit of brevity.
     brevity: [Vec<u16>; BREVITY_BITS],
 }
 
-struct Field {
-    number: u32,
+/// What a [`WordWriter`] knows of a field that has strings.
+pub(crate) struct WordField {
+    term: FieldTerm,
     /// The last row with a string in it.
     last_row: Option<u16>,
+    /// The first occurrences of each distinct string's terms, so that it is split only once.
+    strings: Vec<Range<u32>>,
 }
 
 impl WordWriter {
-    /// Adds one of a payload's items. Rows rise.
-    pub fn push_item(&mut self, row: u16, path: Option<&str>, item: &str) {
-        for_each_string(path, item, |string| {
-            let field = path.map_or(NO_FIELD, |path| self.note_string(row, path));
-            for_each_term(string, |term| self.pending.push(FieldTerm::new(term, field)));
-        });
+    pub fn new_field(&mut self, path: &str) -> WordField {
+        self.fields += 1;
+        let term = FieldTerm::new(Term::of_field(path), self.fields);
+        self.vocabulary.number(&[term], &mut Vec::new());
+        WordField { term, last_row: None, strings: Vec::new() }
+    }
+
+    /// Adds a payload's item that is in no field.
+    pub fn push_item(&mut self, item: &str) {
+        for_each_string(None, item, |string| self.split(string, NO_FIELD));
+    }
+
+    /// Adds a field's string, which has this `number` among that field's distinct ones. Rows rise.
+    pub fn push_string(&mut self, row: u16, field: &mut WordField, number: usize, string: &[u8]) {
+        if field.last_row.replace(row) == Some(row) {
+            self.pending.push(field.term);
+            self.field_terms += 1;
+        }
+        if let Some(first) = field.strings.get(number) {
+            return self.repeated.push(first.clone());
+        }
+        let start = self.occurrences.len() + self.pending.len();
+        self.split(str::from_utf8(string).expect("it was a string"), field.term.field);
+        field.strings.push(start as u32..(self.occurrences.len() + self.pending.len()) as u32);
+        self.strings += 1;
+    }
+
+    fn split(&mut self, string: &str, field: u32) {
+        for_each_term(string, |term| self.pending.push(FieldTerm::new(term, field)));
     }
 
     /// Follows the last item of a payload.
     pub fn end_record(&mut self, row: u16) {
-        if let terms @ 1.. = self.pending.len() - std::mem::take(&mut self.field_terms) {
+        let start = self.occurrences.len();
+        self.vocabulary.number(&self.pending, &mut self.occurrences);
+        self.pending.clear();
+        for first in self.repeated.drain(..) {
+            self.occurrences.extend_from_within(first.start as usize..first.end as usize);
+        }
+        if let terms @ 1.. = self.occurrences.len() - start - std::mem::take(&mut self.field_terms)
+        {
             let bits = (0..BREVITY_BITS).filter(|bit| brevity(terms) >> bit & 1 == 1);
             bits.for_each(|bit| self.brevity[bit].push(row));
         }
-        self.vocabulary.number(&self.pending, &mut self.occurrences);
-        self.pending.clear();
-        self.records.push((row, self.occurrences.len() as u32));
-    }
-
-    /// Notes that a row has one more string in a field, and returns the field's number.
-    fn note_string(&mut self, row: u16, path: &str) -> u32 {
-        let (term, number) = (Term::of_field(path), self.fields.len() as u32 + 1);
-        let field = self.fields.entry(term).or_insert_with(|| {
-            self.vocabulary.number(&[FieldTerm::new(term, number)], &mut Vec::new());
-            Field { number, last_row: None }
-        });
-        let number = field.number;
-        if field.last_row.replace(row) == Some(row) {
-            self.pending.push(FieldTerm::new(term, number));
-            self.field_terms += 1;
-        }
-        number
+        self.records.push((row, start as u32..self.occurrences.len() as u32));
     }
 
     pub fn heap_bytes(&self) -> usize {
-        KEY_BYTES * self.vocabulary.terms.len() + size_of_val(&self.occurrences[..])
+        KEY_BYTES * self.vocabulary.terms.len()
+            + size_of::<Range<u32>>() * self.strings
+            + size_of_val(&self.occurrences[..])
     }
 
     pub fn finish(self) -> Vec<u8> {
         let numbered = self.vocabulary.terms.into_iter().zip(0u32..);
         let mut keys = Vec::from_iter(numbered.map(|(it, key)| (it.term, it.field, key)));
-        let (mut rows, starts) = invert(self.occurrences, &self.records, keys.len());
+        let occurrences = self.records.iter().flat_map(|(row, own)| {
+            self.occurrences[own.start as usize..own.end as usize].iter().map(|&key| (key, *row))
+        });
+        let mut rows = RowsByKey::new(occurrences, keys.len());
+        drop(self.occurrences);
         keys.sort_unstable_by_key(|&(term, ..)| term);
         let (mut tree, mut postings) = (TreeWriter::default(), Vec::new());
         for fields in keys.chunk_by(|a, b| a.0 == b.0) {
             postings.clear();
             for &(_, field, key) in fields {
-                let [start, end] = [key, key + 1].map(|key| starts[key as usize] as usize);
-                Rows::write(field as usize, distinct(&mut rows[start..end]), &mut postings);
+                Rows::write(field as usize, rows.take(key), &mut postings);
             }
             tree.push(fields[0].0, &postings);
         }
@@ -94,29 +119,4 @@ impl WordWriter {
         }
         tree.finish()
     }
-}
-
-/// A counting sort. Returns the rows of all occurrences by key, and where each key's start.
-fn invert(mut occurrences: Vec<u32>, records: &[(u16, u32)], keys: usize) -> (Vec<u16>, Vec<u32>) {
-    let (mut rows, mut starts) = (vec![0; occurrences.len()], vec![0; keys + 1]);
-    occurrences.iter().for_each(|&key| starts[key as usize] += 1);
-    (0..keys).for_each(|key| starts[key + 1] += starts[key]);
-    for (at, &(row, _)) in records.iter().enumerate().rev() {
-        let first = records[..at].last().map_or(0, |&(_, end)| end as usize);
-        for key in occurrences.drain(first..) {
-            starts[key as usize] -= 1;
-            rows[starts[key as usize] as usize] = row;
-        }
-    }
-    (rows, starts)
-}
-
-/// Drops the repeats from rising `rows`.
-fn distinct(rows: &mut [u16]) -> &[u16] {
-    let mut kept = rows.len().min(1);
-    for at in 1..rows.len() {
-        rows[kept] = rows[at];
-        kept += usize::from(rows[at] != rows[kept - 1]);
-    }
-    &rows[..kept]
 }

@@ -20,7 +20,7 @@ pub(super) const MOST_ROWS: usize = 1024;
 
 /// Rows and their points.
 pub(super) struct Batch<'a> {
-    rows: &'a [Row],
+    pub rows: &'a [Row],
     pub points: Points,
 }
 

@@ -39,8 +39,13 @@ pub(crate) struct Points {
 impl Points {
     /// The points of `rows`. One whose code is damaged gets the origin: searches never return it.
     pub fn of_rows(records: &Records, rows: &[Row]) -> Points {
+        Points::of_rows_in(Vec::new(), records, rows)
+    }
+
+    /// The same, in the memory of `values`.
+    pub(super) fn of_rows_in(mut values: Vec<f32>, records: &Records, rows: &[Row]) -> Points {
         let width = records.anchors().space().width();
-        let mut values = vec![0.0; rows.len() * width];
+        values.resize(rows.len() * width, 0.0);
         let decode = |(points, rows): (&mut [f32], &[Row])| {
             rows.iter().for_each(|&row| records.prefetch_place(row));
             let codes =

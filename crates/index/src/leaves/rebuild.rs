@@ -7,11 +7,12 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::branch::Leaf;
 use super::new_leaf::Batch;
-use super::points::{piece_len, towards_pieces};
+use super::points::{Points, piece_len, towards_pieces};
 use super::tree::{self, Totals, Tree};
 use crate::Result;
 use crate::blob_store::BlobStore;
@@ -58,7 +59,15 @@ impl Groups {
                 taken.push(rows);
             }
         }
-        let leaves_of = |rows: &Vec<Row>| Batch::decode(rows, records).leaves(&tree.space, false);
+        // A cell's points are too large for the allocator to keep, and fresh pages cost more than decoding.
+        let spare = Mutex::new(Vec::new());
+        let leaves_of = |rows: &Vec<Row>| {
+            let values = spare.lock().pop().unwrap_or_default();
+            let batch = Batch { rows, points: Points::of_rows_in(values, records, rows) };
+            let leaves = batch.leaves(&tree.space, false);
+            spare.lock().push(batch.points.values);
+            leaves
+        };
         let leaves: Vec<_> = taken.par_iter().flat_map_iter(leaves_of).collect();
         tree.store(leaves, store)
     }

@@ -2,7 +2,9 @@
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::Rotation;
-use cellsync_kernels::planes::{self, BINS, MOST_PLANES, Risk, STEP, Table};
+use cellsync_kernels::planes::{
+    self, BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, MOST_PLANES, Query, TENTHS, Table, risk_of_tenths,
+};
 use half::bf16;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -44,12 +46,25 @@ fn shapes(width: usize, rng: &mut ChaCha8Rng) -> Vec<(&'static str, [Vec<f32>; 2
     shapes
 }
 
-/// By tried bin, step and risk.
-type Drops = [[[u32; Risk::ALL.len()]; MOST_PLANES / STEP]; TRIED_BINS.len()];
+/// The table for hits that have no lead unless they are over so many `tenths`, and then a vast one.
+fn spread_over(width: usize, tenths: usize) -> Table {
+    Table::spread(width, std::array::from_fn(|at| f32::from(at >= tenths)))
+}
 
-fn add_drops(query: &[f32], rest: &[f32], drops: &mut Drops) {
-    let width = query.len();
-    let tables = Risk::ALL.map(|risk| Table::of(width, risk));
+/// Some tables, by rising risk.
+type Tables = [(Table, f32); 4];
+
+fn tables(width: usize) -> Tables {
+    let spread = |tenths| (spread_over(width, tenths), risk_of_tenths(tenths));
+    [(Table::careful(width).clone(), CAREFUL_RISK), spread(10), spread(5), spread(1)]
+}
+
+/// By tried bin, choice and table.
+type Drops = [[[u32; 4]; CHOICES.len()]; TRIED_BINS.len()];
+
+fn add_drops(query: &[f32], rest: &[f32], tables: &Tables, drops: &mut Drops) {
+    let (width, mut prepared) = (query.len(), Query::default());
+    prepared.fill(Isa::best(), query);
     let mut order = Vec::from_iter((0..width).map(|at| (!query[at].abs().to_bits(), at)));
     order.select_nth_unstable(width.min(MOST_PLANES) - 1);
     order.truncate(MOST_PLANES);
@@ -64,14 +79,15 @@ fn add_drops(query: &[f32], rest: &[f32], drops: &mut Drops) {
         let scale = bf16::from_f32(sums.iter().sum::<f32>().recip()).to_f32();
         // Rounding to the nearest bin takes away the slack that a bin's width gives.
         let estimated = cosine / (scale * planes::length_per_scale(width)) + 0.5 / BINS as f32;
-        let (bin, mut differing) = (planes::bin(estimated), 0);
-        for (step, (eight, drops)) in (1..).zip(order.chunks(STEP).zip(drops)) {
-            for &(_, at) in eight {
+        let (bin, mut differing, mut read) = (planes::bin(estimated), 0, 0);
+        for (choice, (planes, drops)) in CHOICES.into_iter().zip(drops).enumerate() {
+            let before = std::mem::replace(&mut read, order.len().min(planes.into()));
+            for &(_, at) in &order[before..read] {
                 differing +=
                     u8::from((cosine * query[at] + sine * rest[at] >= 0.0) != (query[at] >= 0.0));
             }
-            for (table, drops) in tables.iter().zip(drops) {
-                *drops += u32::from(differing > table.allowed(step * STEP, bin));
+            for ((table, _), drops) in tables.iter().zip(drops) {
+                *drops += u32::from(differing > table.allowed(choice, bin, prepared.dither(0)));
             }
         }
     }
@@ -79,7 +95,7 @@ fn add_drops(query: &[f32], rest: &[f32], drops: &mut Drops) {
 
 fn simulate(width: usize, draws: usize) -> Vec<(&'static str, Drops)> {
     let rng = &mut ChaCha8Rng::seed_from_u64(width as u64);
-    let shapes = shapes(width, rng);
+    let (shapes, tables) = (shapes(width, rng), tables(width));
     let mut all = Vec::from_iter(shapes.iter().map(|&(name, _)| (name, Drops::default())));
     for _ in 0..draws {
         let (mut coins, mut tosses) = (0, 0_u32);
@@ -91,7 +107,7 @@ fn simulate(width: usize, draws: usize) -> Vec<(&'static str, Drops)> {
         for ((_, pair), (_, drops)) in shapes.iter().zip(&mut all) {
             let mut pair = pair.clone();
             pair.iter_mut().for_each(|vector| rotation.apply(Isa::best(), vector));
-            add_drops(&pair[0], &pair[1], drops);
+            add_drops(&pair[0], &pair[1], &tables, drops);
         }
     }
     all
@@ -99,14 +115,15 @@ fn simulate(width: usize, draws: usize) -> Vec<(&'static str, Drops)> {
 
 /// No test may drop more of any shape than its risk, but for the noise of `draws`.
 fn assert_risks_hold(width: usize, draws: usize) {
+    let risks = tables(width).map(|(_, risk)| risk);
     for (shape, drops) in simulate(width, draws) {
-        for (bin, by_step) in TRIED_BINS.into_iter().zip(drops) {
-            for (step, by_risk) in (1..).zip(by_step) {
-                for (risk, dropped) in Risk::ALL.into_iter().zip(by_risk) {
-                    let expected = risk.chance() * draws as f32;
+        for (bin, by_choice) in TRIED_BINS.into_iter().zip(drops) {
+            for (planes, by_risk) in CHOICES.into_iter().zip(by_choice) {
+                for (risk, dropped) in risks.into_iter().zip(by_risk) {
+                    let expected = risk * draws as f32;
                     assert!(
                         dropped as f32 <= expected + 4.0 * expected.sqrt() + 3.0,
-                        "{dropped} of {shape} for {expected}: width {width}, bin {bin}, step {step}"
+                        "{dropped} of {shape} for {expected}: width {width}, bin {bin}, {planes} planes"
                     );
                 }
             }
@@ -136,49 +153,73 @@ fn the_risk_holds_at_every_width() {
 #[test]
 #[cfg_attr(target_arch = "aarch64", ignore = "as above")]
 fn the_table_spends_most_of_its_risk() {
-    let (draws, risk) = (3000, Risk::ALL[4]);
+    let (draws, risk) = (3000, risk_of_tenths(5));
     let (_, dense) = simulate(384, draws)[0];
-    let dropped: u32 = dense[..5].iter().flatten().map(|by_risk| by_risk[4]).sum();
-    assert!(dropped as f32 > 0.5 * risk.chance() * (draws * 5 * MOST_PLANES / STEP) as f32);
+    let dropped: u32 = dense[..5].iter().flatten().map(|by_risk| by_risk[2]).sum();
+    assert!(dropped as f32 > 0.75 * risk * (draws * 5 * (CHOICES.len() - 1)) as f32, "{dropped}");
+}
+
+/// The sum over every dither, which is the allowance in 256ths.
+fn allowed(table: &Table, choice: usize, bin: u8) -> u32 {
+    (0..=u8::MAX).map(|dither| u32::from(table.allowed(choice, bin, dither))).sum()
 }
 
 #[test]
 fn a_higher_cosine_or_risk_never_allows_more() {
-    for (width, planes) in (64..=4096)
-        .step_by(64)
-        .flat_map(|it| (0..=MOST_PLANES).step_by(STEP).map(move |planes| (it, planes)))
-    {
-        let allowed = |risk, bin| Table::of(width, risk).allowed(planes, bin);
-        for risk in Risk::ALL {
-            assert!(usize::from(allowed(risk, 0)) >= planes);
-            assert!(
-                (0..BINS as u8).rev().map(|bin| allowed(risk, bin)).is_sorted(),
-                "{width} {planes}"
-            );
+    for width in (64..=4096).step_by(64) {
+        let tables = tables(width).map(|(table, _)| table);
+        for (choice, planes) in CHOICES.into_iter().enumerate() {
+            for table in &tables {
+                assert_eq!(table.allowed(choice, 0, 0), planes);
+                let by_bin = (0..BINS as u8).rev().map(|bin| allowed(table, choice, bin));
+                assert!(by_bin.is_sorted(), "{width} {planes}");
+            }
+            for bin in 0..BINS as u8 {
+                assert!(tables.iter().rev().map(|it| allowed(it, choice, bin)).is_sorted());
+            }
         }
-        assert!(
-            (0..BINS as u8).all(|bin| Risk::ALL
-                .iter()
-                .rev()
-                .map(|&it| allowed(it, bin))
-                .is_sorted())
-        );
+    }
+}
+
+#[test]
+fn the_loss_is_bounded_however_many_hits_are_left_for_the_spread_test() {
+    for tenths in 1..=TENTHS {
+        let share = tenths as f32 / TENTHS as f32;
+        assert!(share * risk_of_tenths(tenths) + (1.0 - share) * CAREFUL_RISK <= MOST_LOSS + 1e-6);
+    }
+}
+
+#[test]
+fn a_spread_table_allows_each_share_of_the_hits_what_its_lead_and_risk_call_for() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    let alone = Vec::from_iter((1..=TENTHS).map(|tenths| spread_over(384, tenths)));
+    for most in [1.0, 3.0, 10.0, 30.0] {
+        let mut leads = [(); TENTHS].map(|()| rng.random_range(0.0..most));
+        leads[0] = 0.0;
+        leads.sort_by(f32::total_cmp);
+        let table = Table::spread(384, leads.map(|bins| bins / BINS as f32));
+        for (choice, bin) in (0..CHOICES.len()).flat_map(|it| (1..70).map(move |bin| (it, bin))) {
+            let called_for = alone.iter().zip(leads).map(|(alone, lead)| {
+                let [here, next] = [0, 1]
+                    .map(|more| allowed(alone, choice, (bin + lead as usize + more) as u8) as f32);
+                here + lead.fract() * (next - here)
+            });
+            let spare = allowed(&table, choice, bin as u8) as f32 - called_for.fold(0.0, f32::max);
+            assert!((-0.01..16.0).contains(&spare), "{spare} in bin {bin} for {leads:?}");
+        }
     }
 }
 
 #[test]
 fn the_tables_are_the_same_on_every_processor() {
     let mut digest = 0_u64;
-    for (width, risk) in [64, 384, 1984].into_iter().flat_map(|it| Risk::ALL.map(|risk| (it, risk)))
-    {
-        let table = Table::of(width, risk);
+    for (table, _) in [64, 384, 1984].into_iter().flat_map(tables) {
         for bin in 0..BINS as u8 {
-            let allowed =
-                (0..=MOST_PLANES).step_by(STEP).map(|planes| table.allowed(planes, bin).into());
-            for value in allowed.chain([table.cheapest(bin).1.to_bits()]) {
+            let allowed = (0..CHOICES.len()).map(|choice| allowed(&table, choice, bin));
+            for value in allowed.chain([table.least_cost(bin).to_bits()]) {
                 digest = digest.wrapping_mul(1_000_003).wrapping_add(value.into());
             }
         }
     }
-    assert_eq!(digest, 9_541_369_029_384_059_374);
+    assert_eq!(digest, 11_124_655_698_566_479_075);
 }

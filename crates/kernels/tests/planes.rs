@@ -1,7 +1,7 @@
 //! The kernels for bit planes, held to their definitions on every instruction set.
 
 use cellsync_kernels::Isa;
-use cellsync_kernels::planes::{self, BINS, LINE_ROWS, Line, Query, Risk, Table, Test};
+use cellsync_kernels::planes::{self, BINS, CHOICES, LINE_ROWS, Line, Query, Table, Test};
 use cellsync_kernels::signs::{self, Factors, LANES};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -143,32 +143,47 @@ fn products_are_the_same_everywhere_and_near_the_exact_ones() {
     }
 }
 
+fn at_most_heads(tosses: u8, most: u8) -> f32 {
+    let (mut exactly, mut sum) = (0.5_f64.powi(tosses.into()), 0.0);
+    for heads in 0..=most {
+        sum += exactly;
+        exactly *= f64::from(tosses - heads) / f64::from(heads + 1);
+    }
+    sum as f32
+}
+
 #[test]
 fn a_plan_is_the_cheapest_test_for_its_open_rows() {
     let rng = &mut ChaCha8Rng::seed_from_u64(4);
     for width in WIDTHS {
-        let table = Table::of(width, Risk::at_most(0.01));
+        let table = Table::careful(width);
+        let passing = CHOICES.map(|planes| {
+            let by_bin = |bin: u8| {
+                let choice = CHOICES.binary_search(&planes).unwrap();
+                let chances =
+                    (0..=u8::MAX).map(|it| at_most_heads(planes, table.allowed(choice, bin, it)));
+                chances.sum::<f32>() / 256.0
+            };
+            Vec::from_iter((0..BINS as u8).map(by_bin))
+        });
         for round in 0..200 {
             let least = rng.random_range(0..BINS as u8);
             let bins = [(); 16].map(|()| rng.random_range(least..BINS as u8));
             let mask = [u32::MAX, 0xff, 1, 0][round % 4];
             let open = Line([(); 16].map(|()| if rng.random_bool(0.8) { mask } else { 0 }));
-            let cost = |planes: usize| {
+            let cost = |choice: usize| {
                 let rows = |group: usize| {
-                    open.0[group].count_ones() as f32 * table.passing(planes, bins[group])
+                    open.0[group].count_ones() as f32 * passing[choice][usize::from(bins[group])]
                 };
-                planes as f32 + 2.0 * (0..16).map(rows).sum::<f32>()
+                f32::from(CHOICES[choice]) + 2.0 * (0..16).map(rows).sum::<f32>()
             };
-            let choices = [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, 248];
-            let cheapest = choices.into_iter().map(cost).fold(f32::MAX, f32::min);
+            let (cheapest, dither) = ((0..16).map(cost).fold(f32::MAX, f32::min), rng.random());
             for &isa in Isa::supported() {
                 let mut test = Test { open, ..Test::default() };
-                let lines = table.plan(isa, &bins, &mut test);
-                assert!(
-                    cost(test.planes.into()) <= cheapest + 0.01
-                        && (lines as f32 - cheapest).abs() < 1.5
-                );
-                assert_eq!(test.allowed, bins.map(|bin| table.allowed(test.planes.into(), bin)));
+                let lines = table.plan(isa, &bins, dither, &mut test);
+                let choice = CHOICES.binary_search(&test.planes).unwrap();
+                assert!(cost(choice) <= cheapest + 0.01 && (lines as f32 - cheapest).abs() < 1.5);
+                assert_eq!(test.allowed, bins.map(|bin| table.allowed(choice, bin, dither)));
             }
         }
     }

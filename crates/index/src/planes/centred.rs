@@ -6,7 +6,7 @@ use cellsync_codec::Metric;
 use cellsync_kernels::planes::Query;
 use cellsync_kernels::{Isa, dense};
 
-use super::PlanedLeaf;
+use super::{PlanedLeaf, Planes};
 use crate::leaves::PreparedQuery;
 
 /// The standard error of a cosine that is estimated from all the signs, times the root of the width: `sqrt(π/2 - 1)`.
@@ -51,6 +51,11 @@ impl<'a> Centred<'a> {
         let unknown = self.pull * leaf.unknown * self.reciprocal;
         // This is no less than `error * (sqrt(1 + unknown²) - 1)`.
         self.error * unknown * (unknown / 2.0).min(1.0)
+    }
+
+    /// The least that a cosine in some `planes` rises by, for each unit that a row is nearer.
+    pub fn least_slope(&self, planes: &Planes) -> f32 {
+        planes.least_reciprocal * self.reciprocal
     }
 
     /// The least cosine with it that a hit has, given a leaf's distance and slack, and a group's bounds.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Metric;
 use cellsync_codec::kmeans::{self, Centroids};
-use cellsync_kernels::planes::{GROUPS, Risk, Table, bin};
+use cellsync_kernels::planes::{GROUPS, TENTHS, Table, bin};
 use cellsync_kernels::{Isa, dense};
 use rayon::prelude::*;
 
@@ -91,7 +91,7 @@ impl Centres {
         queries: &[(PreparedQuery, f32)],
     ) -> f32 {
         let width = records.anchors().space().width();
-        let (table, mut cost) = (Table::of(width, Risk::at_most(0.01)), 0.0);
+        let (table, mut cost) = (Table::spread(width, [0.0; TENTHS]), 0.0);
         let centred = Vec::from_iter(self.points.iter().map(|(centre, _)| {
             Vec::from_iter(queries.iter().map(|(query, _)| Centred::new(query, centre)))
         }));
@@ -109,7 +109,7 @@ impl Centres {
                         let (groups, at) = (&planes.groups[group / GROUPS], group % GROUPS);
                         let bounds = [groups.lifts[at], groups.reciprocals[at]];
                         let cosine = centred.least_cosine(reach, bounds, *limit);
-                        cost += table.cheapest(bin(cosine)).1.min(width as f32);
+                        cost += table.least_cost(bin(cosine)).min(width as f32);
                     }
                 }
             }

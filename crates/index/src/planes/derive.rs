@@ -41,6 +41,7 @@ impl Planes {
                 centre,
                 leaves: Vec::with_capacity(codes.len()),
                 groups: vec![Groups::default(); lines],
+                least_reciprocal: f32::MAX,
                 memory: Lines::zeroed(width * (lines | 1) + code_lines),
                 rows: vec![[0; 4]; lines * LINE_ROWS],
             },
@@ -154,6 +155,7 @@ impl Maker {
             longest = longest.max(scale);
         }
         let reciprocal = (longest * planes::length_per_scale(width)).recip();
+        self.planes.least_reciprocal = self.planes.least_reciprocal.min(reciprocal);
         let groups = &mut self.planes.groups[line];
         (groups.lifts[group], groups.reciprocals[group]) = (least, reciprocal);
         (groups.leaves[group], groups.counts[group]) = (leaf, codes.len() as u8);

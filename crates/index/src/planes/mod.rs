@@ -40,6 +40,8 @@ pub(crate) struct Planes {
     pub leaves: Vec<PlanedLeaf>,
     /// One for each line.
     pub groups: Vec<Groups>,
+    /// The least of their reciprocals.
+    pub least_reciprocal: f32,
     /// The planes, and then each slot's code with its [`Tail`].
     memory: Lines,
     /// Each slot's row again, for a filter to test many at once.

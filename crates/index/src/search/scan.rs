@@ -6,6 +6,7 @@
 use cellsync_host::Paging;
 
 use super::blocks::Harvest;
+use super::rerank::Reranker;
 use super::scope::Scope;
 use super::sieve::{Plan, Sieve};
 use super::sift::Scratch;
@@ -112,14 +113,15 @@ impl<'a> Scan<'a> {
         self.leaves + self.sieve.leaves
     }
 
-    /// Scans one round for the rows that may be within `limit`, the distance of the worst hit so far.
+    /// Scans one round for the rows that may beat the worst of the `reranker`'s hits so far.
     pub fn advance(
         &mut self,
-        limit: f32,
+        reranker: &Reranker,
         shards: &mut Shards,
         workers: &mut Workers,
         harvest: &mut Harvest,
     ) -> Round<'a> {
+        let limit = reranker.limit();
         if self.scope.part.rule.skips_leaves {
             self.unscanned.rule_out(limit);
         }
@@ -139,7 +141,7 @@ impl<'a> Scan<'a> {
         self.rounds += 1;
         let mut leaves = Vec::new();
         if !sieve.is_done() {
-            let plan = sieve.plan(scope, limit);
+            let plan = sieve.plan(scope, reranker.best(), limit);
             if !plan.lines.is_empty() {
                 shards.sift((scope, sieve), &plan, workers, harvest);
             }

@@ -1,16 +1,19 @@
 //! Searching the branches that have planes: which lines to test in each round, and at what risk.
 //!
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
-//! the chance of its round's table. Nothing else here bears on recall.
+//! the chance of its round's table. Only the last round's may be other than careful, and all parts have
+//! that round before any of its rows are reranked. Nothing else here bears on recall.
 
+use std::borrow::Cow;
 use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
+use cellsync_kernels::planes::{GROUPS, LINE_ROWS, TENTHS, Table, bin};
 use itertools::Itertools;
 
 use super::reach::Planed;
+use super::rerank::Scored;
 use super::scope::Scope;
 use super::sift::Sifting;
 use super::unscanned::Portion;
@@ -21,7 +24,7 @@ use crate::planes::Centred;
 /// limit. The last round takes all the rest in the order of memory.
 const NEAREST_LEAVES: [usize; 4] = [1, 8, 48, 256];
 
-/// A round takes the least risk under which it expects to read no more than this.
+/// The last round is careful too if it expects to read no more than this.
 const CHEAP_BYTES: f32 = 4e6;
 
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
@@ -120,24 +123,34 @@ impl<'a> Sieve<'a> {
         if self.is_done() {
             return 0.0;
         }
-        let table = Table::of(scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
+        let table = Table::careful(scope.query.width());
         let lines = self.foresee(scope, &self.sample_left(limit), table, limit);
         lines / block_scan_lines(scope) * LINE_ROWS as f32
     }
 
-    /// Takes the next round's lines.
-    pub fn plan(&mut self, scope: &Scope<'_>, limit: f32) -> Plan {
+    /// Takes the next round's lines, given the `hits` so far and the `limit` that they set.
+    pub fn plan(&mut self, scope: &Scope<'_>, hits: &[Scored], limit: f32) -> Plan {
         let is_last = self.rounds == NEAREST_LEAVES.len();
         let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
-        let table = self.choose_table(scope, &sample, limit);
-        let sifting = Sifting { table, limit };
+        let mut table = Cow::Borrowed(Table::careful(scope.query.width()));
         self.rounds += 1;
         self.leaves += sample.leaves.len() * sample.stride;
-        if is_last {
-            let untestable = self.give_up_untestable(scope, &sample, table, limit);
-            return Plan { lines: self.lines_left(limit), sifting, untestable };
+        if !is_last {
+            let lines = self.take_lines(&sample.leaves);
+            return Plan { lines, sifting: Sifting { table, limit }, untestable: Vec::new() };
         }
-        Plan { lines: self.take_lines(&sample.leaves), sifting, untestable: Vec::new() }
+        if scope.part.rule.spreads_risk()
+            && limit.is_finite()
+            && 64.0 * self.foresee(scope, &sample, &table, limit) > CHEAP_BYTES
+        {
+            let slopes =
+                self.branches.iter().map(|it| self.queries[it.query].least_slope(it.planes));
+            let slope = slopes.fold(f32::MAX, f32::min);
+            table =
+                Cow::Owned(Table::spread(scope.query.width(), leads(hits).map(|it| it * slope)));
+        }
+        let untestable = self.give_up_untestable(scope, &sample, &table, limit);
+        Plan { lines: self.lines_left(limit), sifting: Sifting { table, limit }, untestable }
     }
 
     fn next_nearest(&self, limit: f32) -> Sample {
@@ -166,15 +179,6 @@ impl<'a> Sieve<'a> {
         self.branches.iter().map(|planed| planed.reaches.len()).sum()
     }
 
-    /// The table of the least risk that is cheap for some leaves, or else of the most that is allowed.
-    fn choose_table(&self, scope: &Scope<'_>, sample: &Sample, limit: f32) -> &'static Table {
-        let (width, most) = (scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
-        let is_cheap =
-            |table: &&Table| 64.0 * self.foresee(scope, sample, table, limit) <= CHEAP_BYTES;
-        let lower = Risk::ALL.into_iter().filter(|&risk| risk < most);
-        lower.map(|risk| Table::of(width, risk)).find(is_cheap).unwrap_or(Table::of(width, most))
-    }
-
     /// About how many cache lines some leaves will cost.
     fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
         let most = most_lines(scope);
@@ -190,13 +194,8 @@ impl<'a> Sieve<'a> {
     fn lines_per_line(&self, (branch, leaf): LeafAt, table: &Table, limit: f32) -> f32 {
         let planed = &self.branches[branch];
         let (query, typical) = (&self.queries[planed.query], planed.planes.leaves[leaf].typical);
-        table
-            .cheapest(bin(query.least_cosine(
-                planed.reaches[leaf].least_distance_and_slack(),
-                typical,
-                limit,
-            )))
-            .1
+        let reach = planed.reaches[leaf].least_distance_and_slack();
+        table.least_cost(bin(query.least_cosine(reach, typical, limit)))
     }
 
     /// Takes out the leaves that the block scan reads more quickly, if a `sample` shows that they are many.
@@ -250,6 +249,13 @@ impl<'a> Sieve<'a> {
         }
         lines
     }
+}
+
+/// For each `t`, how much nearer than the worst of the `hits` so far every true hit is, if over `t` tenths
+/// of the true hits are not among them. Those push out as many, and so beat the best of these.
+fn leads(hits: &[Scored]) -> [f32; TENTHS] {
+    let last = hits.len() - 1;
+    std::array::from_fn(|t| hits[last].distance - hits[last - t * hits.len() / TENTHS].distance)
 }
 
 /// The cache lines that the block scan reads for 512 rows.

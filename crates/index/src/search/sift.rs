@@ -1,5 +1,6 @@
 //! Testing lines of planes, and estimating the rows that survive.
 
+use std::borrow::Cow;
 use std::f32::consts::FRAC_PI_2;
 use std::mem::swap;
 
@@ -30,9 +31,8 @@ const MATCH_LINES: f32 = 2.0;
 const DEAR_LINES: f32 = 200.0;
 
 /// How a round tests its lines.
-#[derive(Clone, Copy)]
 pub(super) struct Sifting {
-    pub table: &'static Table,
+    pub table: Cow<'static, Table>,
     pub limit: f32,
 }
 
@@ -135,12 +135,13 @@ impl Sifting {
         if test.open.0 == [0; GROUPS] {
             return false;
         }
-        let cost = self.table.plan(Isa::best(), &bins, &mut test);
+        let dither = query.prepared.dither(line);
+        let cost = self.table.plan(Isa::best(), &bins, dither, &mut test);
         let matches = scope.selection.filter(|_| cost as f32 > filter_over);
         if let Some(matches) = matches {
             let rows = &planed.planes.rows[line as usize * LINE_ROWS..][..LINE_ROWS];
             close_others(&mut test, rows, matches);
-            self.table.plan(Isa::best(), &bins, &mut test);
+            self.table.plan(Isa::best(), &bins, dither, &mut test);
         }
         tests.push(test);
         matches.is_some()

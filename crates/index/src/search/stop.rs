@@ -15,11 +15,6 @@ const LOSSLESS_MARGIN: f32 = 5.0;
 /// The share of its hits that reranking may risk at the least effort.
 const USUAL_RISK: f32 = 0.006;
 
-/// The most chance that the planes drop a hit, at the least effort and at the next. With the usual
-/// margin's 0.8%, that makes under 2% for a hit that only just beats the next row.
-const USUAL_PLANE_RISK: f32 = 0.01;
-const CAREFUL_PLANE_RISK: f32 = 0.002;
-
 /// What calibration chose for an index.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StopRule {
@@ -44,9 +39,9 @@ impl StopRule {
         if rows <= FEW_ROWS { StopRule { margin: LOSSLESS_MARGIN, ..self } } else { self }
     }
 
-    /// The most chance that the planes may drop a hit with, if it uses them.
-    pub(super) fn plane_risk(&self) -> f32 {
-        if *self == StopRule::USUAL { USUAL_PLANE_RISK } else { CAREFUL_PLANE_RISK }
+    /// Whether the planes may lose more than a careful test does, if it uses them.
+    pub(super) fn spreads_risk(&self) -> bool {
+        *self == StopRule::USUAL
     }
 
     /// The share of its hits that reranking may risk, to score fewer rows than the margin admits.

@@ -12,6 +12,7 @@
 //! would have in each group of 32 rows, and has [`Table::plan`] fill in a [`Test`]. Then [`count`]
 //! runs a batch of tests, and [`products`] starts the survivors' estimates.
 
+mod allowance;
 mod bits;
 mod count;
 mod layout;
@@ -29,7 +30,9 @@ pub use self::count::{Test, count, count_while};
 pub use self::layout::{row_bytes, row_factors, write_line, write_rows};
 pub use self::products::{Products, products};
 pub use self::query::Query;
-pub use self::table::{BINS, Risk, Table, bin, length_per_scale};
+pub use self::table::{
+    BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, TENTHS, Table, bin, length_per_scale, risk_of_tenths,
+};
 
 /// Rows in a [`Line`].
 pub const LINE_ROWS: usize = 512;

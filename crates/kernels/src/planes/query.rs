@@ -20,6 +20,8 @@ pub struct Query {
     pub(super) sum: i32,
     /// What one level stands for.
     pub(super) step: f32,
+    /// A hash of the values.
+    hash: u32,
     /// Room for sorting.
     order: Vec<u64>,
 }
@@ -36,6 +38,7 @@ impl Query {
         self.largest.clear();
         self.largest.extend(places.map(|at| (at, query[usize::from(at)] >= 0.0)));
 
+        self.hash = query.iter().fold(0, |sum, value| sum.wrapping_add(value.to_bits()));
         self.step = query[usize::from(self.largest[0].0)].abs().max(1e-30) / 127.0;
         let per_step = self.step.recip();
         self.levels.resize(query.len() / 64, Levels::default());
@@ -47,6 +50,13 @@ impl Query {
                 self.sum += i32::from(level);
             }
         }
+    }
+
+    /// A byte for [`Table::allowed`](super::Table::allowed). It comes from the low bits of the rotated values,
+    /// so over the rotation it is a fair draw. It differs by `line`, so that hits don't share their luck.
+    #[inline]
+    pub fn dither(&self, line: u32) -> u8 {
+        (self.hash.wrapping_add(line).wrapping_mul(0x9e37_79b9) >> 24) as u8
     }
 
     /// The most that a product can be off by, through the rounding of the query. As a rule it is

@@ -1,25 +1,31 @@
-//! How many disagreements to allow, so that a row at a given cosine is rarely dropped.
-//!
-//! Under a random rotation the query is a random direction, with sorted magnitudes `a`. A row at
-//! the cosine `c` is `c * a + sqrt(1 - c²) * z`, where `z` is a random direction at right angles.
-//! The table takes the first three cumulants of its disagreements, and from them their quantile.
-//! It uses only `libm` and basic arithmetic, so it is the same on every processor.
+//! The tests that a search chooses among, with what they risk and cost.
 
-use std::f64::consts::{FRAC_1_SQRT_2, FRAC_2_PI, PI};
+use std::f64::consts::FRAC_2_PI;
 use std::sync::OnceLock;
 
-use super::{GROUPS, LINE_ROWS, MOST_PLANES, STEP, Test};
+use super::allowance::{Allowances, allowances};
+use super::{GROUPS, LINE_ROWS, MOST_PLANES, Test};
 use crate::Isa;
 use crate::simd::{LANES, Simd, dispatch};
 
 /// Cosines from 0 to 1 fall into this many bins.
 pub const BINS: usize = 128;
 
-/// The numbers of planes that a test may read, with none as the first.
-const STEPS: usize = MOST_PLANES / STEP + 1;
-
 /// The numbers of planes that a plan chooses among, which fill one vector.
-const CHOICES: [u8; LANES] = [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, 248];
+pub const CHOICES: [u8; LANES] =
+    [0, 16, 24, 32, 40, 48, 56, 64, 72, 80, 96, 112, 136, 168, 208, MOST_PLANES as u8];
+
+/// The most chance, over the rotation, that [`Table::careful`] drops a row at the least cosine.
+pub const CAREFUL_RISK: f32 = 0.002;
+
+/// The most that one round of [`Table::spread`] and any careful ones before it lose, as a share of the hits.
+pub const MOST_LOSS: f32 = 0.015;
+
+/// No hit runs a greater risk, since near-copies of one query all lose it together.
+const MOST_RISK: f32 = 0.05;
+
+/// The share of the hits that are yet to be tested is counted in these.
+pub const TENTHS: usize = 10;
 
 /// A survivor costs as much as this many lines of planes: its row, and the look-up of its page.
 const SURVIVOR_LINES: f32 = 2.0;
@@ -38,23 +44,9 @@ pub fn length_per_scale(width: usize) -> f32 {
     (FRAC_2_PI * width as f64).sqrt() as f32
 }
 
-/// The most chance, over the rotation, that a row at the least cosine is dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Risk(u8);
-
-impl Risk {
-    /// 0.2%, 0.5%, 1%, 1.5% and 2%.
-    pub const ALL: [Risk; 5] = [Risk(0), Risk(1), Risk(2), Risk(3), Risk(4)];
-
-    /// The highest level that is at most `chance`, or else the lowest.
-    pub fn at_most(chance: f32) -> Risk {
-        Risk::ALL.into_iter().rfind(|risk| risk.chance() <= chance).unwrap_or(Risk(0))
-    }
-
-    /// As a share of 1.
-    pub fn chance(self) -> f32 {
-        [0.002, 0.005, 0.01, 0.015, 0.02][usize::from(self.0)]
-    }
+/// The risk that each hit may run if up to so many `tenths` of them are yet to be tested.
+pub fn risk_of_tenths(tenths: usize) -> f32 {
+    (CAREFUL_RISK + (MOST_LOSS - CAREFUL_RISK) * TENTHS as f32 / tenths as f32).min(MOST_RISK)
 }
 
 /// For each of the [`CHOICES`], what an unrelated row is expected to cost as a survivor, in cache lines.
@@ -62,60 +54,112 @@ impl Risk {
 #[repr(align(64))]
 struct Costs([f32; LANES]);
 
-/// The tests for one width and one risk. They hold for a cosine that was worked out from a row's
-/// estimated length ([`length_per_scale`]), or from anything longer.
-#[derive(Debug)]
+/// The tests for one width. They hold for a cosine that was worked out from a row's estimated length
+/// ([`length_per_scale`]), or from anything longer.
+#[derive(Clone, Debug)]
 pub struct Table {
-    /// By step and bin.
-    allowed: [[u8; BINS]; STEPS],
+    allowed: Allowances,
     /// By bin.
     costs: [Costs; BINS],
-    /// By bin and step.
-    passing: [[f32; STEPS]; BINS],
-    /// By bin: the cheapest number of planes for a line of such groups, and its cost in lines.
-    cheapest: [(u8, f32); BINS],
+}
+
+/// What the tables of one width are made from.
+struct Makings {
+    careful: Table,
+    /// By [`risk_of_tenths`], from one tenth up.
+    spread: Vec<Allowances>,
+    /// For each of the [`CHOICES`], [`at_most_heads`].
+    heads: [Vec<f32>; LANES],
+}
+
+impl Makings {
+    /// The first call for a width takes about 2 ms.
+    fn of(width: usize) -> &'static Makings {
+        static ALL: [OnceLock<Box<Makings>>; 64] = [const { OnceLock::new() }; 64];
+        assert!(width.is_multiple_of(64) && (64..=4096).contains(&width));
+        ALL[width / 64 - 1].get_or_init(|| {
+            let mut spread =
+                allowances(width, (1..=TENTHS).map(risk_of_tenths).chain([CAREFUL_RISK]));
+            let heads = CHOICES.map(|planes| at_most_heads(planes.into()));
+            let careful = Table::priced(spread.pop().expect("it is the last risk"), &heads);
+            Box::new(Makings { careful, spread, heads })
+        })
+    }
 }
 
 impl Table {
-    /// The table for `width`, a multiple of 64 up to 4,096. The first call for a width makes those
-    /// of all risks, in about 2 ms.
-    pub fn of(width: usize, risk: Risk) -> &'static Table {
-        static TABLES: [OnceLock<Vec<Table>>; 64] = [const { OnceLock::new() }; 64];
-        assert!(width.is_multiple_of(64) && (64..=4096).contains(&width));
-        &TABLES[width / 64 - 1].get_or_init(|| tables(width))[usize::from(risk.0)]
+    /// The table of [`CAREFUL_RISK`] for `width`, a multiple of 64 up to 4,096.
+    pub fn careful(width: usize) -> &'static Table {
+        &Makings::of(width).careful
     }
 
-    /// The disagreements to allow among `planes` planes, for a least cosine in `bin`.
-    #[inline]
-    pub fn allowed(&self, planes: usize, bin: u8) -> u8 {
-        self.allowed[planes / STEP][usize::from(bin)]
+    /// A table that loses at most [`MOST_LOSS`], however many of the hits are yet to be tested.
+    ///
+    /// If few are, each may run a high risk. If many are, they push out many of the hits so far, and so
+    /// are better than the least cosine. `leads[t]` is by how much at least, if they are over `t` tenths.
+    pub fn spread(width: usize, leads: [f32; TENTHS]) -> Table {
+        let (makings, mut allowed) = (Makings::of(width), [[0; BINS]; LANES]);
+        for (of_risk, lead) in makings.spread.iter().zip(leads) {
+            let shift = usize::from((lead * (256 * BINS) as f32) as u16).min(256 * (BINS - 1));
+            let (bins, part) = (shift / 256, (shift % 256) as u32);
+            for (allowed, of_risk) in allowed.iter_mut().zip(of_risk) {
+                // The first bin's cosines may be far under 0, and then gain nothing from a lead.
+                allowed[0] = of_risk[0];
+                let (within, past) = allowed.split_at_mut(BINS - 1 - bins);
+                let pairs = of_risk[bins..].iter().zip(&of_risk[bins + 1..]);
+                for (allowed, (&here, &next)) in within.iter_mut().zip(pairs) {
+                    let less = (u32::from(here - next) * part / 256) as u16;
+                    *allowed = (here - less).max(*allowed);
+                }
+                past.iter_mut().for_each(|allowed| *allowed = of_risk[BINS - 1].max(*allowed));
+            }
+        }
+        Table::priced(allowed, &makings.heads)
     }
 
-    /// The share of unrelated rows that pass that test.
-    #[inline]
-    pub fn passing(&self, planes: usize, bin: u8) -> f32 {
-        self.passing[usize::from(bin)][planes / STEP]
+    fn priced(allowed: Allowances, heads: &[Vec<f32>; LANES]) -> Table {
+        let mut costs = [Costs([0.0; LANES]); BINS];
+        for (choice, (allowed, heads)) in allowed.iter().zip(heads).enumerate() {
+            for (costs, &allowed) in costs.iter_mut().zip(allowed) {
+                let (count, part) = (usize::from(allowed / 256), f32::from(allowed % 256) / 256.0);
+                let passing = heads[count] + part * (heads[count + 1] - heads[count]);
+                costs.0[choice] = passing * SURVIVOR_LINES;
+            }
+        }
+        Table { allowed, costs }
     }
 
-    /// The cheapest number of planes for a full line whose groups are all in `bin`, and what they and
-    /// the survivors cost, in cache lines. Scanning 512 codes in blocks costs `width + 32`.
+    /// The disagreements to allow under one of the [`CHOICES`], for a least cosine in `bin`.
+    ///
+    /// The count that would spend the risk is seldom whole, so a `dither` rounds it up or down. That must be
+    /// as likely to be any byte, whatever the row is: see [`Query::dither`](super::Query::dither).
+    #[inline(always)]
+    pub fn allowed(&self, choice: usize, bin: u8, dither: u8) -> u8 {
+        ((self.allowed[choice][usize::from(bin) % BINS] + u16::from(dither)) / 256) as u8
+    }
+
+    /// The least that a full line whose groups are all in `bin` costs, in cache lines of planes and
+    /// survivors. Scanning 512 codes in blocks costs `width + 32`.
     #[inline]
-    pub fn cheapest(&self, bin: u8) -> (usize, f32) {
-        let (planes, lines) = self.cheapest[usize::from(bin)];
-        (planes.into(), lines)
+    pub fn least_cost(&self, bin: u8) -> f32 {
+        let mut lines = self.costs[usize::from(bin)].0;
+        for (lines, planes) in lines.iter_mut().zip(CHOICES) {
+            *lines = f32::from(planes) + *lines * LINE_ROWS as f32;
+        }
+        lines.into_iter().fold(f32::INFINITY, f32::min)
     }
 
     /// Sets the cheapest `planes` and `allowed` for the `open` rows of `test`, given each group's bin.
-    /// Returns the expected cost in cache lines, as [`Table::cheapest`] does. Few open rows get no
+    /// Returns the expected cost in cache lines, as [`Table::least_cost`] does. Few open rows get no
     /// planes, and so are read by row.
-    pub fn plan(&self, isa: Isa, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+    pub fn plan(&self, isa: Isa, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32 {
         let table = self;
-        dispatch!(isa, plan(table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32)
+        dispatch!(isa, plan(table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32)
     }
 }
 
 #[inline(always)]
-fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u32 {
+fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32 {
     let mut rows = [0.0; GROUPS];
     for (rows, open) in rows.iter_mut().zip(test.open.0) {
         *rows = open.count_ones() as f32;
@@ -128,139 +172,20 @@ fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], test: &mut Test) -> u
     }
     let lines = s.add(sums[0], sums[1]);
     let least = s.least(lines);
-    test.planes = CHOICES[s.at_most(lines, s.splat(least)).trailing_zeros() as usize];
-    let of_bins = &table.allowed[usize::from(test.planes) / STEP];
+    let choice = s.at_most(lines, s.splat(least)).trailing_zeros() as usize;
+    test.planes = CHOICES[choice];
     for (allowed, &bin) in test.allowed.iter_mut().zip(bins) {
-        *allowed = of_bins[usize::from(bin) % BINS];
+        *allowed = table.allowed(choice, bin, dither);
     }
     least as u32
 }
 
-/// The chance that a standard normal value is over `x`.
-fn tail(x: f64) -> f64 {
-    libm::erfc(x * FRAC_1_SQRT_2) / 2.0
-}
-
-fn density(x: f64) -> f64 {
-    libm::exp(-x * x / 2.0) / (2.0 * PI).sqrt()
-}
-
-/// The inverse of [`tail`], for at most a half. Its logarithm is concave, so Newton's method converges.
-fn quantile(chance: f64) -> f64 {
-    (0..8).fold(1.0, |x, _| x + libm::log(tail(x) / chance) * tail(x) / density(x))
-}
-
-/// The first three cumulants of a row's disagreements.
-#[derive(Clone, Copy, Default)]
-struct Cumulants {
-    mean: f64,
-    variance: f64,
-    /// The third cumulant over the second.
-    skew: f64,
-}
-
-impl Cumulants {
-    /// The least count that is exceeded no more often than a normal value exceeds `z`, by the
-    /// Cornish-Fisher expansion.
-    fn allowed(self, z: f64) -> f64 {
-        (self.mean + z * self.variance.sqrt() + self.skew * (z * z - 1.0) / 6.0 - 0.5).ceil()
-    }
-}
-
-/// The cumulants after each step, given the query's largest `magnitudes` in standard deviations.
-fn cumulants(width: f64, magnitudes: &[f64], cosine: f64) -> Vec<Cumulants> {
-    // The relative variance of a length that is estimated from a scale in bfloat16.
-    let length_variance = (PI - 3.0) / 2.0 / width + 1.0 / (3.0 * 256.0 * 256.0);
-    // Near 1 that error outweighs all else, and its effect is no longer linear.
-    let cosine = cosine.min(1.0 - 4.0 * length_variance.sqrt());
-    let slope = cosine / (1.0 - cosine * cosine).sqrt();
-    let [mut mean, mut squares, mut third, mut pull, mut energy, mut weighted] = [0.0; 6];
-    let mut all = vec![Cumulants::default()];
-    for (step, magnitudes) in magnitudes.chunks_exact(STEP).enumerate() {
-        let mut last = 0.0;
-        for &a in magnitudes {
-            last = tail(slope * a);
-            mean += last;
-            squares += last * last;
-            third += last * (1.0 - last) * (1.0 - 2.0 * last);
-            pull += density(slope * a) * a;
-            energy += a * a - 1.0;
-            weighted += last * (a * a - 1.0);
-        }
-        let planes = ((step + 1) * STEP) as f64;
-        let independent = mean - squares;
-        // `z` is at right angles to the query and has a fixed length, so its coordinates offset each other.
-        let tied = pull * pull * (1.0 + slope * slope / 2.0) / width;
-        // The query's largest magnitudes vary too, though its length is fixed.
-        let (sum, along) = (mean - planes * last, weighted - energy * last);
-        let spread = squares - 2.0 * last * mean + planes * last * last;
-        let of_query = spread - (sum * sum + along * along / 2.0) / width;
-        // An error in the length picks the allowance of another cosine.
-        let shift = pull * slope * (1.0 + slope * slope);
-        let variance = independent - tied + of_query.max(0.0) + shift * shift * length_variance;
-        all.push(Cumulants {
-            mean,
-            variance,
-            skew: if mean > 0.0 { third / independent } else { 1.0 },
-        });
-    }
-    all
-}
-
-/// How many times more standard deviations to allow at `width`, since the rotation is not quite uniform.
-///
-/// Its rounds cover a power of two at the front, the middle and the back. Those overlap little in a
-/// width of over one and a half times that, and in 192 the middle is the front. Sparse vectors then
-/// mix poorly. `tests/plane_risk.rs` holds every width to its risk.
-fn caution(width: usize) -> f64 {
-    match width.saturating_sub(3 << (width.ilog2() - 1)) {
-        0 if width != 192 => 1.02,
-        over => 1.1 + over as f64 / 1500.0,
-    }
-}
-
-/// For each count, the chance of at most as many heads in `tosses`.
-fn at_most_heads(tosses: usize) -> Vec<f64> {
+/// For each count up to one more than the `tosses`, the chance of at most as many heads.
+fn at_most_heads(tosses: usize) -> Vec<f32> {
     let (mut exactly, mut sum) = (libm::exp2(-(tosses as f64)), 0.0);
-    Vec::from_iter((0..=tosses).map(|heads| {
+    Vec::from_iter((0..=tosses + 1).map(|heads| {
         sum += exactly;
-        exactly *= (tosses - heads) as f64 / (heads + 1) as f64;
-        sum
-    }))
-}
-
-fn tables(width: usize) -> Vec<Table> {
-    let ranks = 0..width.min(MOST_PLANES);
-    let magnitudes =
-        Vec::from_iter(ranks.map(|rank| quantile((rank as f64 + 0.5) / (2 * width) as f64)));
-    let of_bin = |bin| cumulants(width as f64, &magnitudes, bin as f64 / BINS as f64);
-    let by_bin = Vec::from_iter((0..BINS).map(of_bin));
-    let heads = Vec::from_iter((0..STEPS).map(|step| at_most_heads(step * STEP)));
-    Vec::from_iter(Risk::ALL.map(|risk| {
-        let z = quantile(risk.chance().into()) * caution(width);
-        // Steps past the width pass every row, so they are never the cheapest.
-        let mut table = Table {
-            allowed: [[u8::MAX; BINS]; STEPS],
-            costs: [Costs([0.0; LANES]); BINS],
-            passing: [[1.0; STEPS]; BINS],
-            cheapest: [(0, f32::INFINITY); BINS],
-        };
-        for (bin, steps) in by_bin.iter().enumerate() {
-            for (step, cumulants) in steps.iter().enumerate().skip(1) {
-                // The first bin has negative cosines too, of which nothing can be said.
-                let allowed = if bin == 0 { f64::MAX } else { cumulants.allowed(z) };
-                let allowed = (allowed as usize).min(step * STEP);
-                table.allowed[step][bin] = allowed as u8;
-                table.passing[bin][step] = heads[step][allowed] as f32;
-            }
-            for (cost, planes) in table.costs[bin].0.iter_mut().zip(CHOICES) {
-                *cost = table.passing[bin][usize::from(planes) / STEP] * SURVIVOR_LINES;
-                let lines = f32::from(planes) + *cost * LINE_ROWS as f32;
-                if lines < table.cheapest[bin].1 {
-                    table.cheapest[bin] = (planes, lines);
-                }
-            }
-        }
-        table
+        exactly *= tosses.saturating_sub(heads) as f64 / (heads + 1) as f64;
+        sum as f32
     }))
 }

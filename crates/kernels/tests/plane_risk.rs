@@ -216,7 +216,7 @@ fn the_tables_are_the_same_on_every_processor() {
     for (table, _) in [64, 384, 1984].into_iter().flat_map(tables) {
         for bin in 0..BINS as u8 {
             let allowed = (0..CHOICES.len()).map(|choice| allowed(&table, choice, bin));
-            for value in allowed.chain([table.least_cost(bin).to_bits()]) {
+            for value in allowed.chain([table.least_cost(bin, 1.0).to_bits()]) {
                 digest = digest.wrapping_mul(1_000_003).wrapping_add(value.into());
             }
         }

@@ -188,3 +188,22 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
         }
     }
 }
+
+#[test]
+fn a_line_keeps_the_open_slots_whose_rows_are_in_the_bitmap() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    let bitmap = Vec::from_iter((0..40).map(|_| rng.random::<u32>()).chain([0]));
+    let mut rows = Vec::from_iter((0..LINE_ROWS).map(|_| rng.random_range(0..1400_u32)));
+    rows[7] = u32::MAX;
+    let bytes = Vec::from_iter(rows.iter().map(|row| row.to_le_bytes()));
+    let open = Line(rng.random());
+    for &isa in Isa::supported() {
+        let mut kept = open;
+        planes::keep_members(isa, &bitmap, &bytes, &mut kept);
+        for (slot, &row) in rows.iter().enumerate() {
+            let is_member =
+                bitmap.get(row as usize / 32).is_some_and(|it| it >> (row % 32) & 1 == 1);
+            assert_eq!(has(&kept, slot), has(&open, slot) && is_member);
+        }
+    }
+}

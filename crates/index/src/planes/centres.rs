@@ -109,7 +109,7 @@ impl Centres {
                         let (groups, at) = (&planes.groups[group / GROUPS], group % GROUPS);
                         let bounds = [groups.lifts[at], groups.reciprocals[at]];
                         let cosine = centred.least_cosine(reach, bounds, *limit);
-                        cost += table.least_cost(bin(cosine)).min(width as f32);
+                        cost += table.least_cost(bin(cosine), 1.0).min(width as f32);
                     }
                 }
             }

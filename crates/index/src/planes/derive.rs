@@ -158,7 +158,8 @@ impl Maker {
         self.planes.least_reciprocal = self.planes.least_reciprocal.min(reciprocal);
         let groups = &mut self.planes.groups[line];
         (groups.lifts[group], groups.reciprocals[group]) = (least, reciprocal);
-        (groups.leaves[group], groups.counts[group]) = (leaf, codes.len() as u8);
+        groups.leaves[group..].fill(leaf);
+        groups.counts[group] = codes.len() as u8;
         self.groups += 1;
         if group + 1 == GROUPS {
             self.write_line(line);

@@ -24,7 +24,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_kernels::planes::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, row_bytes};
+use cellsync_kernels::planes::{GROUPS, Line, row_bytes, row_factors};
 
 pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
@@ -73,7 +73,7 @@ pub(crate) struct Groups {
     pub lifts: [f32; GROUPS],
     /// One over `stretch` times the greatest length.
     pub reciprocals: [f32; GROUPS],
-    /// Positions in [`Planes::leaves`].
+    /// Positions in [`Planes::leaves`], which never fall.
     pub leaves: [u16; GROUPS],
     /// How many of the first slots have rows.
     pub counts: [u8; GROUPS],
@@ -95,6 +95,9 @@ pub(crate) const fn slot_bytes(width: usize) -> usize {
     row_bytes(width) + size_of::<Tail>()
 }
 
+/// The bytes of a slot after its signs.
+pub(crate) const END_BYTES: usize = slot_bytes(0);
+
 /// About how much memory the planes of so many rows take.
 pub(crate) fn heap_bytes(width: usize, rows: usize) -> usize {
     rows * (width / 8 + slot_bytes(width) + size_of::<Row>()) / 16 * 17
@@ -113,12 +116,6 @@ impl Planes {
     pub fn codes(&self) -> &[u8] {
         bytemuck::cast_slice(&self.memory[self.centre.len() * self.stride()..])
     }
-
-    /// The position of a slot's leaf.
-    #[inline]
-    pub fn leaf_of(&self, slot: usize) -> usize {
-        self.groups[slot / LINE_ROWS].leaves[slot / GROUP_ROWS % GROUPS].into()
-    }
 }
 
 impl PlanedLeaf {
@@ -130,10 +127,11 @@ impl PlanedLeaf {
 }
 
 impl Tail {
-    /// That of the slot whose bytes are `code`.
-    #[inline]
-    pub fn of(code: &[u8]) -> Tail {
-        bytemuck::pod_read_unaligned(&code[code.len() - size_of::<Tail>()..])
+    /// The scale and the tail of the slot that has this `end`.
+    #[inline(always)]
+    pub fn of(end: &[u8; END_BYTES]) -> (f32, Tail) {
+        let (factors, tail) = end.split_at(row_bytes(0));
+        (row_factors(factors, 0).scale, bytemuck::pod_read_unaligned(tail))
     }
 }
 

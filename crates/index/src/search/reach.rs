@@ -15,6 +15,7 @@ const MOST_ROUNDING: f32 = 0.05;
 
 /// A leaf of the planes, as one query sees it.
 #[derive(Clone, Copy, Debug)]
+#[repr(align(32))]
 pub(super) struct Reach {
     /// The query's distance from its centroid, and the most that this is likely to be off by.
     pub distance: f32,
@@ -119,6 +120,13 @@ impl<'a> Planed<'a> {
         distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         let magnitudes = cover.magnitudes.as_deref();
         Planed { planes, magnitudes, branch, query: number, reaches, is_tested, distances }
+    }
+
+    /// Starts loading what is known of a leaf.
+    #[inline]
+    pub fn prefetch(&self, leaf: usize) {
+        prefetch_start(&self.reaches[leaf..]);
+        prefetch_start(&self.planes.leaves[leaf..]);
     }
 
     /// Whether a leaf may have a hit that is yet to be tested.

@@ -1,8 +1,8 @@
 //! Searching the branches that have planes: which lines to test in each round, and at what risk.
 //!
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
-//! the chance of its round's table. Only the last round's may be other than careful, and all parts have
-//! that round before any of its rows are reranked. Nothing else here bears on recall.
+//! the chance of its round's table. Only the far rounds' may be other than careful. They share one budget,
+//! which is spread by the hits that were known before any part's far rounds. Nothing else here bears on recall.
 
 use std::borrow::Cow;
 use std::mem::replace;
@@ -21,10 +21,14 @@ use super::workers::Workers;
 use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
-/// limit. The last round takes all the rest in the order of memory.
+/// limit.
 const NEAREST_LEAVES: [usize; 4] = [1, 8, 48, 256];
 
-/// The last round is careful too if it expects to read no more than this.
+/// The far rounds then take whole branches, the nearest first, in the order of memory. After each, so many
+/// eighths of the branches have been taken. Only a search that isn't cheap has more than one.
+const FAR_EIGHTHS: [usize; 2] = [2, 8];
+
+/// The far rounds are one, and careful too, if that is expected to read no more than this.
 const CHEAP_BYTES: f32 = 4e6;
 
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
@@ -44,7 +48,7 @@ struct Sample {
 }
 
 /// A line of one of a sieve's branches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
     pub branch: u32,
     pub line: u32,
@@ -58,6 +62,10 @@ pub(super) struct Sieve<'a> {
     pub branches: Vec<Planed<'a>>,
     /// The nearest leaves, nearest first.
     nearest: Vec<LeafAt>,
+    /// The positions of the branches that no far round has taken, the nearest last.
+    far: Vec<usize>,
+    /// If the risk is spread, the [`rivals`] that the first far round had.
+    rivals: Option<[f32; TENTHS]>,
     /// How many rounds there have been.
     rounds: usize,
     /// About how many leaves it has taken.
@@ -66,7 +74,7 @@ pub(super) struct Sieve<'a> {
 
 /// What a round is to do.
 pub(super) struct Plan {
-    /// Rising.
+    /// Those of a branch are together, and rise.
     pub lines: Vec<Place>,
     pub sifting: Sifting,
     /// Leaves that it leaves to the block scan.
@@ -112,10 +120,15 @@ impl<'a> Sieve<'a> {
         });
         let nearest = each.kmerge_by(|a, b| a.0 < b.0).map(|(_, leaf)| leaf);
         self.nearest = nearest.take(NEAREST_LEAVES[NEAREST_LEAVES.len() - 1]).collect();
+        let middles = Vec::from_iter(self.branches.iter().map(|Planed { distances, .. }| {
+            distances.get(distances.len() / 4).map_or(f32::INFINITY, |middle| middle.0)
+        }));
+        self.far = Vec::from_iter(0..middles.len());
+        self.far.sort_by(|&a, &b| middles[b].total_cmp(&middles[a]));
     }
 
     pub fn is_done(&self) -> bool {
-        self.branches.is_empty() || self.rounds > NEAREST_LEAVES.len()
+        self.branches.is_empty() || self.far.is_empty()
     }
 
     /// What is left would cost about as much as the block scan of this many rows.
@@ -130,35 +143,37 @@ impl<'a> Sieve<'a> {
 
     /// Takes the next round's lines, given the `hits` so far and the `limit` that they set.
     pub fn plan(&mut self, scope: &Scope<'_>, hits: &[Scored], limit: f32) -> Plan {
-        let is_last = self.rounds == NEAREST_LEAVES.len();
-        let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
         let mut table = Cow::Borrowed(Table::careful(scope.query.width()));
+        let (round, mut untestable) = (self.rounds, Vec::new());
         self.rounds += 1;
-        self.leaves += sample.leaves.len() * sample.stride;
-        if !is_last {
-            let lines = self.take_lines(&sample.leaves);
-            return Plan { lines, sifting: Sifting { table, limit }, untestable: Vec::new() };
+        let Some(far_round) = round.checked_sub(NEAREST_LEAVES.len()) else {
+            let lines = self.take_nearest(round, limit);
+            return Plan { lines, sifting: Sifting::new(scope, table, limit), untestable };
+        };
+        let sample = (far_round == 0).then(|| self.sample_left(limit));
+        if let Some(sample) = &sample {
+            self.leaves += sample.leaves.len() * sample.stride;
+            let is_dear = 64.0 * self.foresee(scope, sample, &table, limit) > CHEAP_BYTES;
+            let spreads = is_dear && limit.is_finite() && scope.part.rule.spreads_risk();
+            self.rivals = spreads.then(|| rivals(hits));
         }
-        if scope.part.rule.spreads_risk()
-            && limit.is_finite()
-            && 64.0 * self.foresee(scope, &sample, &table, limit) > CHEAP_BYTES
-        {
+        let mut left = 0;
+        if let Some(rivals) = self.rivals {
             let slopes =
                 self.branches.iter().map(|it| self.queries[it.query].least_slope(it.planes));
             let slope = slopes.fold(f32::MAX, f32::min);
-            table =
-                Cow::Owned(Table::spread(scope.query.width(), leads(hits).map(|it| it * slope)));
+            let leads = rivals.map(|rival| (limit - rival).max(0.0) * slope);
+            table = Cow::Owned(Table::spread(scope.query.width(), leads));
+            left = self.branches.len() * (8 - FAR_EIGHTHS[far_round]) / 8;
         }
-        let untestable = self.give_up_untestable(scope, &sample, &table, limit);
-        Plan { lines: self.lines_left(limit), sifting: Sifting { table, limit }, untestable }
-    }
-
-    fn next_nearest(&self, limit: f32) -> Sample {
-        let taken = self.rounds.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
-        let next = self.nearest.iter().take(NEAREST_LEAVES[self.rounds]).skip(taken);
-        let leaves =
-            next.copied().filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
-        Sample { leaves: leaves.collect(), stride: 1 }
+        if let Some(sample) = &sample {
+            untestable = self.give_up_untestable(scope, sample, &table, limit);
+        }
+        Plan {
+            lines: self.take_far(left, limit),
+            sifting: Sifting::new(scope, table, limit),
+            untestable,
+        }
     }
 
     /// Some of the leaves that may have a hit which is yet to be tested.
@@ -167,11 +182,13 @@ impl<'a> Sieve<'a> {
         let stride = self.leaf_count() / SAMPLED_LEAVES + 1;
         for (branch, planed) in self.branches.iter().enumerate() {
             while first < planed.reaches.len() {
-                leaves.extend(planed.is_left(first, limit).then_some((branch, first)));
+                planed.prefetch(first);
+                leaves.push((branch, first));
                 first += stride;
             }
             first -= planed.reaches.len();
         }
+        leaves.retain(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
         Sample { leaves, stride }
     }
 
@@ -181,21 +198,28 @@ impl<'a> Sieve<'a> {
 
     /// About how many cache lines some leaves will cost.
     fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
-        let most = most_lines(scope);
+        let most = block_scan_lines(scope);
         let costs = sample.leaves.iter().map(|&(branch, leaf)| {
             let groups = self.branches[branch].planes.leaves[leaf].groups;
-            groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
+            groups as f32 * self.lines_per_line(scope, (branch, leaf), table, limit).min(most)
         });
         costs.sum::<f32>() * sample.stride as f32 / GROUPS as f32
     }
 
     /// The cache lines that 512 rows like a leaf's cost.
     #[inline]
-    fn lines_per_line(&self, (branch, leaf): LeafAt, table: &Table, limit: f32) -> f32 {
+    fn lines_per_line(
+        &self,
+        scope: &Scope<'_>,
+        (branch, leaf): LeafAt,
+        table: &Table,
+        limit: f32,
+    ) -> f32 {
         let planed = &self.branches[branch];
         let (query, typical) = (&self.queries[planed.query], planed.planes.leaves[leaf].typical);
         let reach = planed.reaches[leaf].least_distance_and_slack();
-        table.least_cost(bin(query.least_cosine(reach, typical, limit)))
+        let bin = bin(query.least_cosine(reach, typical, limit));
+        table.least_cost(bin, 1.0).min(Sifting::lines_by_filter(scope, table, bin))
     }
 
     /// Takes out the leaves that the block scan reads more quickly, if a `sample` shows that they are many.
@@ -207,11 +231,12 @@ impl<'a> Sieve<'a> {
         limit: f32,
     ) -> Vec<Portion> {
         let (whole, mut untestable) = (block_scan_lines(scope), Vec::new());
-        let is_untestable = |sieve: &Sieve<'_>, at| sieve.lines_per_line(at, table, limit) > whole;
+        let is_untestable =
+            |sieve: &Sieve<'_>, at| sieve.lines_per_line(scope, at, table, limit) > whole;
         let count = sample.leaves.iter().filter(|&&at| is_untestable(self, at)).count();
         let are_many = count * sample.stride * UNTESTABLE_ONE_IN >= self.leaf_count();
         let is_on_disk = scope.part.records.are_planed_leaves_on_disk.load(Relaxed);
-        if are_many && !is_on_disk && most_lines(scope) >= whole {
+        if are_many && !is_on_disk {
             for branch in 0..self.branches.len() {
                 for leaf in 0..self.branches[branch].reaches.len() {
                     if self.branches[branch].is_left(leaf, limit)
@@ -225,45 +250,49 @@ impl<'a> Sieve<'a> {
         untestable
     }
 
-    /// The lines of some `leaves` that no round has taken yet.
-    fn take_lines(&mut self, leaves: &[LeafAt]) -> Vec<Place> {
+    /// The lines of a `round`'s share of the nearest leaves that may have a hit, and that no round has taken yet.
+    fn take_nearest(&mut self, round: usize, limit: f32) -> Vec<Place> {
+        let taken = round.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
+        let leaves = self.nearest.iter().take(NEAREST_LEAVES[round]).skip(taken);
         let mut lines = Vec::with_capacity(2 * leaves.len());
+        leaves.clone().for_each(|&(branch, leaf)| self.branches[branch].prefetch(leaf));
         for &(branch, leaf) in leaves {
-            let Planed { planes, is_tested, .. } = &mut self.branches[branch];
-            let new =
-                planes.leaves[leaf].lines().filter(|&line| !replace(&mut is_tested[line], true));
-            lines.extend(new.map(|line| Place { branch: branch as u32, line: line as u32 }));
+            let Planed { planes, reaches, is_tested, .. } = &mut self.branches[branch];
+            if reaches[leaf].is_within(limit) {
+                self.leaves += 1;
+                let own = planes.leaves[leaf].lines();
+                let new = own.filter(|&line| !replace(&mut is_tested[line], true));
+                lines.extend(new.map(|line| Place { branch: branch as u32, line: line as u32 }));
+            }
         }
-        lines.sort_unstable();
+        lines.sort_unstable_by_key(|place| u64::from(place.branch) << 32 | u64::from(place.line));
         lines
     }
 
-    /// All those that no round has taken, in the branches that may have a hit.
-    fn lines_left(&self, limit: f32) -> Vec<Place> {
-        let mut lines = Vec::with_capacity(self.branches.iter().map(|it| it.is_tested.len()).sum());
-        for (branch, planed) in (0..).zip(&self.branches) {
-            if planed.reaches.iter().any(|reach| reach.is_within(limit)) {
-                let left = (0..).zip(&planed.is_tested).filter(|(_, is_tested)| !**is_tested);
-                lines.extend(left.map(|(line, _)| Place { branch, line }));
+    /// Those that no round has taken, in the branches that may have a hit, but for the `left` farthest.
+    fn take_far(&mut self, left: usize, limit: f32) -> Vec<Place> {
+        let taken = self.far.split_off(left);
+        let count = taken.iter().map(|&at| self.branches[at].is_tested.len()).sum();
+        let mut lines = Vec::with_capacity(count);
+        for branch in taken.into_iter().rev() {
+            let Planed { reaches, is_tested, .. } = &mut self.branches[branch];
+            if reaches.iter().any(|reach| reach.is_within(limit)) {
+                let new = (0..).zip(&*is_tested).filter(|(_, is_tested)| !**is_tested);
+                lines.extend(new.map(|(line, _)| Place { branch: branch as u32, line }));
             }
+            is_tested.fill(true);
         }
         lines
     }
 }
 
-/// For each `t`, how much nearer than the worst of the `hits` so far every true hit is, if over `t` tenths
-/// of the true hits are not among them. Those push out as many, and so beat the best of these.
-fn leads(hits: &[Scored]) -> [f32; TENTHS] {
-    let last = hits.len() - 1;
-    std::array::from_fn(|t| hits[last].distance - hits[last - t * hits.len() / TENTHS].distance)
+/// For each `t`, a distance that every true hit is within, if over `t` tenths of the true hits are not among
+/// the `hits` so far. Those push out as many, and so beat the best of these.
+fn rivals(hits: &[Scored]) -> [f32; TENTHS] {
+    std::array::from_fn(|t| hits[hits.len() - 1 - t * hits.len() / TENTHS].distance)
 }
 
 /// The cache lines that the block scan reads for 512 rows.
 fn block_scan_lines(scope: &Scope<'_>) -> f32 {
     (scope.query.width() + 64) as f32
-}
-
-/// The most that a line costs: that, or else the testing of its rows against a filter and the reading of the matches.
-fn most_lines(scope: &Scope<'_>) -> f32 {
-    block_scan_lines(scope).min(Sifting::lines_by_filter(scope))
 }

@@ -107,7 +107,8 @@ fn count_batch<S: Bits>(
     }
     match most.into_iter().max() {
         Some(..16) => count_in::<S, 4>(s, planes, tests, survivors, meanwhile),
-        Some(16..64) => count_in::<S, 6>(s, planes, tests, survivors, meanwhile),
+        Some(16..32) => count_in::<S, 5>(s, planes, tests, survivors, meanwhile),
+        Some(32..64) => count_in::<S, 6>(s, planes, tests, survivors, meanwhile),
         _ => count_in::<S, 8>(s, planes, tests, survivors, meanwhile),
     }
 }
@@ -270,14 +271,20 @@ fn append(open: &Line, line: u32, survivors: &mut Vec<u32>) {
     for (at, [low, high]) in pairs.into_iter().enumerate() {
         occupied |= u32::from(low | high != 0) << at;
     }
+    survivors.reserve(LINE_ROWS);
+    let (mut len, room) = (survivors.len(), survivors.as_mut_ptr());
     while occupied != 0 {
         let at = occupied.trailing_zeros();
         let [low, high] = pairs[at as usize % 8].map(u64::from);
         let mut word = high << 32 | low;
         while word != 0 {
-            survivors.push(first + 64 * at + word.trailing_zeros());
+            // SAFETY: there is room for every row of a line.
+            unsafe { room.add(len).write(first + 64 * at + word.trailing_zeros()) };
+            len += 1;
             word &= word - 1;
         }
         occupied &= occupied - 1;
     }
+    // SAFETY: so many are written.
+    unsafe { survivors.set_len(len) };
 }

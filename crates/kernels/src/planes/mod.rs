@@ -16,6 +16,7 @@ mod allowance;
 mod bits;
 mod count;
 mod layout;
+mod members;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod products;
@@ -28,6 +29,7 @@ use bytemuck::{Pod, Zeroable};
 
 pub use self::count::{Test, count, count_while};
 pub use self::layout::{row_bytes, row_factors, write_line, write_rows};
+pub use self::members::keep_members;
 pub use self::products::{Products, products};
 pub use self::query::Query;
 pub use self::table::{

@@ -43,6 +43,12 @@ impl<'a> Products<'a> {
         products
     }
 
+    /// Whether all have been given.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.chosen.is_empty()
+    }
+
     #[inline(always)]
     fn fetch(&self, chosen: &[u32]) {
         let starts = chosen.iter().map(|&row| row as usize * self.stride);
@@ -54,21 +60,19 @@ impl<'a> Products<'a> {
 }
 
 impl<'a> Iterator for Products<'a> {
-    /// One to four rows, and their products.
-    type Item = (&'a [u32], [f32; 4]);
+    /// Four rows, and their products. The last row is repeated as often as it takes.
+    type Item = ([u32; 4], [f32; 4]);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
-        let padded;
-        let (rows, four) = match self.chosen.first_chunk() {
-            Some(four) => (&four[..], four),
+        let rows = match self.chosen.first_chunk() {
+            Some(four) => *four,
             None => {
                 let last = *self.chosen.last()?;
-                padded = from_fn(|at| self.chosen.get(at).copied().unwrap_or(last));
-                (self.chosen, &padded)
+                from_fn(|at| self.chosen.get(at).copied().unwrap_or(last))
             }
         };
-        let products = &*self;
+        let (products, four) = (&*self, &rows);
         let four =
             dispatch!(self.isa, multiply(products: &Products<'_>, four: &[u32; 4]) -> [f32; 4]);
         // Fetching here, between this work and the caller's, keeps the most lines in flight.
@@ -76,7 +80,7 @@ impl<'a> Iterator for Products<'a> {
             Some(later) => self.fetch(later),
             None => self.fetch(self.chosen.get(AHEAD..).unwrap_or_default()),
         }
-        self.chosen = &self.chosen[rows.len()..];
+        self.chosen = self.chosen.get(4..).unwrap_or_default();
         Some((rows, four))
     }
 }

@@ -50,7 +50,7 @@ pub fn risk_of_tenths(tenths: usize) -> f32 {
 }
 
 /// For each of the [`CHOICES`], what an unrelated row is expected to cost as a survivor, in cache lines.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, bytemuck::Zeroable)]
 #[repr(align(64))]
 struct Costs([f32; LANES]);
 
@@ -58,9 +58,9 @@ struct Costs([f32; LANES]);
 /// ([`length_per_scale`]), or from anything longer.
 #[derive(Clone, Debug)]
 pub struct Table {
-    allowed: Allowances,
+    allowed: Box<Allowances>,
     /// By bin.
-    costs: [Costs; BINS],
+    costs: Box<[Costs; BINS]>,
 }
 
 /// What the tables of one width are made from.
@@ -81,7 +81,7 @@ impl Makings {
             let mut spread =
                 allowances(width, (1..=TENTHS).map(risk_of_tenths).chain([CAREFUL_RISK]));
             let heads = CHOICES.map(|planes| at_most_heads(planes.into()));
-            let careful = Table::priced(spread.pop().expect("it is the last risk"), &heads);
+            let careful = Table::priced(spread.pop().expect("it is the last risk").into(), &heads);
             Box::new(Makings { careful, spread, heads })
         })
     }
@@ -98,7 +98,7 @@ impl Table {
     /// If few are, each may run a high risk. If many are, they push out many of the hits so far, and so
     /// are better than the least cosine. `leads[t]` is by how much at least, if they are over `t` tenths.
     pub fn spread(width: usize, leads: [f32; TENTHS]) -> Table {
-        let (makings, mut allowed) = (Makings::of(width), [[0; BINS]; LANES]);
+        let (makings, mut allowed) = (Makings::of(width), bytemuck::zeroed_box::<Allowances>());
         for (of_risk, lead) in makings.spread.iter().zip(leads) {
             let shift = usize::from((lead * (256 * BINS) as f32) as u16).min(256 * (BINS - 1));
             let (bins, part) = (shift / 256, (shift % 256) as u32);
@@ -117,8 +117,8 @@ impl Table {
         Table::priced(allowed, &makings.heads)
     }
 
-    fn priced(allowed: Allowances, heads: &[Vec<f32>; LANES]) -> Table {
-        let mut costs = [Costs([0.0; LANES]); BINS];
+    fn priced(allowed: Box<Allowances>, heads: &[Vec<f32>; LANES]) -> Table {
+        let mut costs = bytemuck::zeroed_box::<[Costs; BINS]>();
         for (choice, (allowed, heads)) in allowed.iter().zip(heads).enumerate() {
             for (costs, &allowed) in costs.iter_mut().zip(allowed) {
                 let (count, part) = (usize::from(allowed / 256), f32::from(allowed % 256) / 256.0);
@@ -138,13 +138,13 @@ impl Table {
         ((self.allowed[choice][usize::from(bin) % BINS] + u16::from(dither)) / 256) as u8
     }
 
-    /// The least that a full line whose groups are all in `bin` costs, in cache lines of planes and
-    /// survivors. Scanning 512 codes in blocks costs `width + 32`.
+    /// The least that a line costs whose groups are all in `bin`, and that has this share of `open` rows,
+    /// in cache lines of planes and survivors. Scanning 512 codes in blocks costs `width + 32`.
     #[inline]
-    pub fn least_cost(&self, bin: u8) -> f32 {
+    pub fn least_cost(&self, bin: u8, open: f32) -> f32 {
         let mut lines = self.costs[usize::from(bin)].0;
         for (lines, planes) in lines.iter_mut().zip(CHOICES) {
-            *lines = f32::from(planes) + *lines * LINE_ROWS as f32;
+            *lines = f32::from(planes) + *lines * (open * LINE_ROWS as f32);
         }
         lines.into_iter().fold(f32::INFINITY, f32::min)
     }

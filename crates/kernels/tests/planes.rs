@@ -1,8 +1,9 @@
 //! The kernels for bit planes, held to their definitions on every instruction set.
 
 use cellsync_kernels::Isa;
-use cellsync_kernels::planes::{self, BINS, CHOICES, LINE_ROWS, Line, Query, Table, Test};
+use cellsync_kernels::planes::{self, BINS, CHOICES, LINE_ROWS, Line, Query, Roster, Table, Test};
 use cellsync_kernels::signs::{self, Factors, LANES};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -180,9 +181,9 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
             let (cheapest, dither) = ((0..16).map(cost).fold(f32::MAX, f32::min), rng.random());
             for &isa in Isa::supported() {
                 let mut test = Test { open, ..Test::default() };
-                let lines = table.plan(isa, &bins, dither, &mut test);
+                table.plan(isa, &bins, dither, &mut test);
                 let choice = CHOICES.binary_search(&test.planes).unwrap();
-                assert!(cost(choice) <= cheapest + 0.01 && (lines as f32 - cheapest).abs() < 1.5);
+                assert!(cost(choice) <= cheapest + 0.01);
                 assert_eq!(test.allowed, bins.map(|bin| table.allowed(choice, bin, dither)));
             }
         }
@@ -190,20 +191,24 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
 }
 
 #[test]
-fn a_line_keeps_the_open_slots_whose_rows_are_in_the_bitmap() {
+fn a_roster_marks_just_the_slots_of_the_rows_in_a_bitmap() {
     let rng = &mut ChaCha8Rng::seed_from_u64(5);
-    let bitmap = Vec::from_iter((0..40).map(|_| rng.random::<u32>()).chain([0]));
-    let mut rows = Vec::from_iter((0..LINE_ROWS).map(|_| rng.random_range(0..1400_u32)));
-    rows[7] = u32::MAX;
-    let bytes = Vec::from_iter(rows.iter().map(|row| row.to_le_bytes()));
-    let open = Line(rng.random());
-    for &isa in Isa::supported() {
-        let mut kept = open;
-        planes::keep_members(isa, &bitmap, &bytes, &mut kept);
-        for (slot, &row) in rows.iter().enumerate() {
-            let is_member =
-                bitmap.get(row as usize / 32).is_some_and(|it| it >> (row % 32) & 1 == 1);
-            assert_eq!(has(&kept, slot), has(&open, slot) && is_member);
+    let row = |at: u32| (at % 10 > 0).then_some(if at < 70_000 { at.max(2) } else { 40 * at });
+    let mut rows = Vec::from_iter((0..150 * LINE_ROWS as u32).map(row));
+    rows.shuffle(rng);
+    let roster = Roster::new(&rows);
+    let sparse = Vec::from_iter((0..46_000).map(|_| 1 << rng.random_range(0..64)));
+    for bitmap in [sparse, vec![u64::MAX; 700], vec![u64::MAX / 3; 50_000], vec![]] {
+        let is_set =
+            |row| bitmap.get(row as usize / 64).is_some_and(|it| it >> (row % 64) & 1 == 1);
+        let wanted = Vec::from_iter(rows.iter().map(|row| row.is_some_and(is_set)));
+        let count = wanted.iter().filter(|is_wanted| **is_wanted).count();
+        for &isa in Isa::supported() {
+            let marked = roster.mark(isa, &bitmap);
+            let bits = marked.lines.iter().flat_map(|line| (0..LINE_ROWS).map(|at| has(line, at)));
+            assert!(bits.eq(wanted.iter().copied()) && marked.count == count);
         }
+        let share = count as f32 / rows.iter().flatten().count() as f32;
+        assert!((roster.sample(&bitmap)[0] - share).abs() < 0.1);
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cellsync_codec::Metric;
 use cellsync_host::fetch_all;
-use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query};
+use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query, Roster};
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 use cellsync_kernels::{Isa, dense};
 
@@ -43,10 +43,12 @@ impl Planes {
                 groups: vec![Groups::default(); lines],
                 least_reciprocal: f32::MAX,
                 memory: Lines::zeroed(width * (lines | 1) + code_lines),
+                roster: Roster::default(),
                 rows: vec![[0; 4]; lines * LINE_ROWS],
             },
             centre: Query::default(),
             blocks: vec![0; LINE_ROWS / LANES * block_bytes(width)],
+            rows: vec![None; lines * LINE_ROWS],
             groups: 0,
         };
         maker.centre.fill(Isa::best(), &maker.planes.centre);
@@ -58,7 +60,7 @@ impl Planes {
         if !groups.is_multiple_of(GROUPS) {
             maker.write_line(lines - 1);
         }
-        Some(maker.planes)
+        Some(Planes { roster: Roster::new(&maker.rows), ..maker.planes })
     }
 }
 
@@ -83,6 +85,8 @@ struct Maker {
     centre: Query,
     /// The codes of the line that is being filled.
     blocks: Vec<u8>,
+    /// Each slot's.
+    rows: Vec<Option<Row>>,
     /// How many groups have been filled.
     groups: usize,
 }
@@ -150,6 +154,7 @@ impl Maker {
             }
             let tail = Tail { row: code.row, add, shift };
             slot[planes::row_bytes(width)..].copy_from_slice(bytemuck::bytes_of(&tail));
+            self.rows[first + at] = Some(code.row);
             self.planes.rows[first + at] = code.row.to_le_bytes();
             least = least.min(lifter.weight * add - shift + lifter.constant);
             longest = longest.max(scale);

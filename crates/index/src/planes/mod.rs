@@ -24,7 +24,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_kernels::planes::{GROUPS, Line, row_bytes, row_factors};
+use cellsync_kernels::planes::{GROUPS, Line, Marked, Roster, row_bytes, row_factors};
 
 pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
@@ -44,7 +44,9 @@ pub(crate) struct Planes {
     pub least_reciprocal: f32,
     /// The planes, and then each slot's code with its [`Tail`].
     memory: Lines,
-    /// Each slot's row again, for a filter to test many at once.
+    /// For finding the slots of a filter's matches.
+    pub roster: Roster,
+    /// Each slot's row again.
     pub rows: Vec<[u8; 4]>,
 }
 
@@ -119,6 +121,12 @@ impl Planes {
 }
 
 impl PlanedLeaf {
+    /// Whether any of its slots is `marked`.
+    pub fn has_any(&self, marked: &Marked) -> bool {
+        let groups: &[u32] = bytemuck::cast_slice(&marked.lines);
+        groups[self.first_group as usize..][..self.groups as usize].iter().any(|&group| group != 0)
+    }
+
     /// The lines that have its rows.
     pub fn lines(&self) -> std::ops::Range<usize> {
         let (first, groups) = (self.first_group as usize, self.groups as usize);

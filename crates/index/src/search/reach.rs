@@ -1,9 +1,12 @@
 //! What one query makes of a branch's planes: how well a row of each leaf must line up with it to be a hit.
 
-use cellsync_kernels::{prefetch, prefetch_start};
+use cellsync_kernels::planes::{GROUP_ROWS, Marked};
+use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::scope::Scope;
+use super::traffic::Stage;
 use super::unscanned::Portion;
+use crate::filter::Selection;
 use crate::leaves::{CodeTerms, Leaf, LeafPosition};
 use crate::planes::{Centred, Change, Cover, Magnitudes, Planes};
 
@@ -12,6 +15,11 @@ const CENTROIDS_AHEAD: usize = 4;
 
 /// Five standard errors of a product with a vector that was rounded to bytes, as a share of its length.
 const MOST_ROUNDING: f32 = 0.05;
+
+/// Finding the slots of more matches than this share of the rows takes longer than they save of the planes,
+/// unless they lie together, in this share of the stretches of rows. Such matches may be far from the query.
+const SPARSE_SHARE: f32 = 0.15;
+const TOGETHER_SHARE: f32 = 0.5;
 
 /// A leaf of the planes, as one query sees it.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +67,9 @@ pub(super) struct Planed<'a> {
     pub query: usize,
     /// One for each of the planes' leaves.
     pub reaches: Vec<Reach>,
+    /// A filter's matches, if they are worth finding, and their share of the slots of the leaves that have any.
+    pub matches: Option<Marked>,
+    pub open_share: f32,
     /// One for each line.
     pub is_tested: Vec<bool>,
     /// The distances and positions of the leaves that the planes answer for, nearest first.
@@ -76,19 +87,32 @@ impl<'a> Planed<'a> {
     ) -> Planed<'a> {
         let (planes, leaves) = (&*cover.planes, &scope.part.branches[branch as usize].leaves);
         let mut reaches = vec![Reach::NONE; planes.leaves.len()];
+        let matches = scope.selection.map(Selection::bits).filter(|bitmap| {
+            let [matching, beside] = planes.roster.sample(bitmap);
+            matching <= SPARSE_SHARE || beside <= TOGETHER_SHARE
+        });
+        let matches = matches.map(|bitmap| planes.roster.mark(Isa::best(), bitmap));
+        matches.iter().for_each(|matches| scope.traffic.add(Stage::Filter, matches.bytes));
+        let has_matches = matches.as_ref().is_none_or(|matches| matches.count > 0);
+        let (mut measured, mut groups) = (0, 0);
         prefetch(&planes.leaves);
         let most_rounding = query.prepared.most_rounding();
         for ((leaf, Leaf { centroid, .. }), place) in (0..).zip(leaves).zip(cover.places(leaves)) {
             let farther = leaves.get(leaf as usize + 2 * CENTROIDS_AHEAD);
             farther.inspect(|&farther| prefetch_start(std::slice::from_ref(farther)));
             let later = leaves.get(leaf as usize + CENTROIDS_AHEAD);
-            later.inspect(|later| prefetch(&later.centroid.coordinates));
+            later.filter(|_| has_matches).inspect(|later| prefetch(&later.centroid.coordinates));
             let position = LeafPosition { branch, leaf };
             let Some((at, change)) = place else {
                 lacking.push(Portion::whole(position));
                 continue;
             };
             let (planed, shape) = (&planes.leaves[at], &centroid.shape);
+            if matches.as_ref().is_some_and(|matches| !planed.has_any(matches)) {
+                lacking.extend((change == Change::Delta).then_some(Portion::delta(position)));
+                continue;
+            }
+            (measured, groups) = (measured + 1, groups + planed.groups as usize);
             let distance = scope.query.distance(centroid);
             let terms = scope.query.record_terms(shape, distance);
             // Next to a centroid, rounding could hide the query's own record.
@@ -112,14 +136,27 @@ impl<'a> Planed<'a> {
                 leaf,
             };
         }
-        scope.count_measured(leaves.len());
+        scope.count_measured(measured);
+        let open_share = matches
+            .as_ref()
+            .map_or(1.0, |it| it.count as f32 / (groups * GROUP_ROWS).max(1) as f32);
         let is_tested = vec![false; planes.groups.len()];
         let answered = (0..).zip(&reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
         let mut distances = Vec::with_capacity(reaches.len());
         distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
         distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         let magnitudes = cover.magnitudes.as_deref();
-        Planed { planes, magnitudes, branch, query: number, reaches, is_tested, distances }
+        Planed {
+            planes,
+            magnitudes,
+            branch,
+            query: number,
+            reaches,
+            matches,
+            open_share,
+            is_tested,
+            distances,
+        }
     }
 
     /// Starts loading what is known of a leaf.

@@ -148,7 +148,7 @@ impl<'a> Sieve<'a> {
         self.rounds += 1;
         let Some(far_round) = round.checked_sub(NEAREST_LEAVES.len()) else {
             let lines = self.take_nearest(round, limit);
-            return Plan { lines, sifting: Sifting::new(scope, table, limit), untestable };
+            return Plan { lines, sifting: Sifting { table, limit }, untestable };
         };
         let sample = (far_round == 0).then(|| self.sample_left(limit));
         if let Some(sample) = &sample {
@@ -169,11 +169,7 @@ impl<'a> Sieve<'a> {
         if let Some(sample) = &sample {
             untestable = self.give_up_untestable(scope, sample, &table, limit);
         }
-        Plan {
-            lines: self.take_far(left, limit),
-            sifting: Sifting::new(scope, table, limit),
-            untestable,
-        }
+        Plan { lines: self.take_far(left, limit), sifting: Sifting { table, limit }, untestable }
     }
 
     /// Some of the leaves that may have a hit which is yet to be tested.
@@ -201,25 +197,18 @@ impl<'a> Sieve<'a> {
         let most = block_scan_lines(scope);
         let costs = sample.leaves.iter().map(|&(branch, leaf)| {
             let groups = self.branches[branch].planes.leaves[leaf].groups;
-            groups as f32 * self.lines_per_line(scope, (branch, leaf), table, limit).min(most)
+            groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
         });
         costs.sum::<f32>() * sample.stride as f32 / GROUPS as f32
     }
 
     /// The cache lines that 512 rows like a leaf's cost.
     #[inline]
-    fn lines_per_line(
-        &self,
-        scope: &Scope<'_>,
-        (branch, leaf): LeafAt,
-        table: &Table,
-        limit: f32,
-    ) -> f32 {
+    fn lines_per_line(&self, (branch, leaf): LeafAt, table: &Table, limit: f32) -> f32 {
         let planed = &self.branches[branch];
         let (query, typical) = (&self.queries[planed.query], planed.planes.leaves[leaf].typical);
         let reach = planed.reaches[leaf].least_distance_and_slack();
-        let bin = bin(query.least_cosine(reach, typical, limit));
-        table.least_cost(bin, 1.0).min(Sifting::lines_by_filter(scope, table, bin))
+        table.least_cost(bin(query.least_cosine(reach, typical, limit)), planed.open_share)
     }
 
     /// Takes out the leaves that the block scan reads more quickly, if a `sample` shows that they are many.
@@ -231,8 +220,7 @@ impl<'a> Sieve<'a> {
         limit: f32,
     ) -> Vec<Portion> {
         let (whole, mut untestable) = (block_scan_lines(scope), Vec::new());
-        let is_untestable =
-            |sieve: &Sieve<'_>, at| sieve.lines_per_line(scope, at, table, limit) > whole;
+        let is_untestable = |sieve: &Sieve<'_>, at| sieve.lines_per_line(at, table, limit) > whole;
         let count = sample.leaves.iter().filter(|&&at| is_untestable(self, at)).count();
         let are_many = count * sample.stride * UNTESTABLE_ONE_IN >= self.leaf_count();
         let is_on_disk = scope.part.records.are_planed_leaves_on_disk.load(Relaxed);

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 use std::f32::consts::FRAC_PI_2;
 use std::mem::swap;
 
-use cellsync_kernels::planes::{self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Products, Table, Test};
-use cellsync_kernels::{Isa, prefetch};
+use cellsync_kernels::planes::{
+    self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Products, Table, Test,
+};
+use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::blocks::Harvest;
 use super::reach::{Planed, Reach};
@@ -21,18 +23,10 @@ const BATCH_LINES: usize = 32;
 /// How many lines ahead of the one that is planned another's groups are fetched.
 const GROUPS_AHEAD: usize = 3;
 
-/// What testing a line's rows against a filter costs, in cache lines.
-const FILTER_LINES: f32 = 40.0;
-
-/// A line that costs more is tested against any filter, since matches often lie together.
-const DEAR_LINES: f32 = 200.0;
-
 /// How a round tests its lines.
 pub(super) struct Sifting {
-    table: Cow<'static, Table>,
-    limit: f32,
-    /// A line that would cost more cache lines is first tested against the filter.
-    filter_over: f32,
+    pub table: Cow<'static, Table>,
+    pub limit: f32,
 }
 
 /// Reusing one avoids allocation. Each has one list that is being filled, and one that is being used.
@@ -46,24 +40,6 @@ pub(super) struct Scratch {
 type Branch<'a> = (&'a Planed<'a>, &'a Centred<'a>);
 
 impl Sifting {
-    /// What a line whose groups are all in `bin` costs, in cache lines, if it is first tested against the filter.
-    pub fn lines_by_filter(scope: &Scope<'_>, table: &Table, bin: u8) -> f32 {
-        scope.selection.map_or(f32::INFINITY, |matches| {
-            FILTER_LINES + table.least_cost(bin, matches.at_most() as f32 / scope.part.rows as f32)
-        })
-    }
-
-    pub fn new(scope: &Scope<'_>, table: Cow<'static, Table>, limit: f32) -> Sifting {
-        let mut filter_over = f32::INFINITY;
-        if scope.selection.is_some() {
-            let bins: [u8; BINS] = std::array::from_fn(|bin| bin as u8);
-            let by_filter = |bin| Sifting::lines_by_filter(scope, &table, bin);
-            let dear = bins.partition_point(|&bin| by_filter(bin) < table.least_cost(bin, 1.0));
-            filter_over = by_filter(dear.saturating_sub(1) as u8).min(DEAR_LINES);
-        }
-        Sifting { table, limit, filter_over }
-    }
-
     /// Adds a candidate for each row of some `lines` that passes its test, and whose lower bound is within the limit.
     ///
     /// Counting mostly waits for memory. So while one batch is counted, the survivors of the last are
@@ -81,7 +57,7 @@ impl Sifting {
         let batches =
             batches.flat_map(|it| it.chunks(it.len().div_ceil(it.len().div_ceil(BATCH_LINES))));
         let (mut counting, mut estimating): (Option<Branch<'_>>, Option<Branch<'_>>) = (None, None);
-        let (mut opened, mut plane_lines, mut filtered, mut rows) = (0, 0, 0, 0);
+        let (mut opened, mut plane_lines, mut rows) = (0, 0, 0);
         let (mut rough, mut finer) = (Vec::new(), Vec::new());
         for batch in batches.chain([&[][..]; 2]) {
             let planning = batch.first().map(|first| {
@@ -96,7 +72,7 @@ impl Sifting {
                 if let Some(estimator) = estimator.as_mut().filter(|it| !it.products.is_empty()) {
                     estimator.advance(scope, harvest, &mut rough);
                 } else if let Some((branch, place)) = planning.zip(places.next()) {
-                    filtered += usize::from(self.plan(scope, branch, place.line, planned));
+                    self.plan(branch, place.line, planned);
                 } else {
                     return false;
                 }
@@ -118,37 +94,30 @@ impl Sifting {
         }
         harvest.scanned += rows;
         scope.traffic.add(Stage::Measure, opened * size_of::<Groups>());
-        scope.traffic.add(Stage::Filter, filtered * LINE_ROWS * 4);
         scope.traffic.add(Stage::Planes, plane_lines * LINE_ROWS / 8);
         scope.traffic.add(Stage::Scan, rows * slot_bytes);
     }
 
-    /// Adds a line's test to `tests`, unless it can have no hit. Returns whether it was tested against the filter.
+    /// Adds a line's test to `tests`, unless it can have no hit.
     #[inline(never)]
-    fn plan(
-        &self,
-        scope: &Scope<'_>,
-        (planed, query): Branch<'_>,
-        line: u32,
-        tests: &mut Vec<Test>,
-    ) -> bool {
+    fn plan(&self, (planed, query): Branch<'_>, line: u32, tests: &mut Vec<Test>) {
+        let ahead = line as usize + GROUPS_AHEAD;
+        let matches = planed.matches.as_ref().map(|matches| &matches.lines);
+        matches.and_then(|it| it.get(ahead..)).inspect(|later| prefetch_start(later));
+        planed.planes.groups.get(ahead).inspect(|&later| prefetch(std::slice::from_ref(later)));
+        let is_empty = |line: &Line| line.0.iter().fold(0, |all, open| all | open) == 0;
+        let matches = matches.map(|matches| &matches[line as usize]);
+        if matches.is_some_and(is_empty) {
+            return;
+        }
         let (mut test, bins) = self.open(planed, query, line);
-        let later = planed.planes.groups.get(line as usize + GROUPS_AHEAD);
-        later.inspect(|&later| prefetch(std::slice::from_ref(later)));
-        if test.open.0.iter().fold(0, |all, open| all | open) == 0 {
-            return false;
-        }
-        let dither = query.prepared.dither(line);
-        let cost = self.table.plan(Isa::best(), &bins, dither, &mut test);
-        let matches = scope.selection.filter(|_| cost as f32 > self.filter_over);
         if let Some(matches) = matches {
-            let rows = &planed.planes.rows[line as usize * LINE_ROWS..];
-            let bitmap = bytemuck::cast_slice(matches.bits());
-            planes::keep_members(Isa::best(), bitmap, rows, &mut test.open);
-            self.table.plan(Isa::best(), &bins, dither, &mut test);
+            test.open.0.iter_mut().zip(matches.0).for_each(|(open, matches)| *open &= matches);
         }
-        tests.push(test);
-        matches.is_some()
+        if !is_empty(&test.open) {
+            self.table.plan(Isa::best(), &bins, query.prepared.dither(line), &mut test);
+            tests.push(test);
+        }
     }
 
     /// A test of those of a line's groups that may have a hit, and the bins of their least cosines.

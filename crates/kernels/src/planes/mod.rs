@@ -16,11 +16,11 @@ mod allowance;
 mod bits;
 mod count;
 mod layout;
-mod members;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 mod products;
 mod query;
+mod roster;
 mod table;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -29,9 +29,9 @@ use bytemuck::{Pod, Zeroable};
 
 pub use self::count::{Test, count, count_while};
 pub use self::layout::{row_bytes, row_factors, write_line, write_rows};
-pub use self::members::keep_members;
 pub use self::products::{Products, products};
 pub use self::query::Query;
+pub use self::roster::{Marked, Roster};
 pub use self::table::{
     BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, TENTHS, Table, bin, length_per_scale, risk_of_tenths,
 };

@@ -150,16 +150,15 @@ impl Table {
     }
 
     /// Sets the cheapest `planes` and `allowed` for the `open` rows of `test`, given each group's bin.
-    /// Returns the expected cost in cache lines, as [`Table::least_cost`] does. Few open rows get no
-    /// planes, and so are read by row.
-    pub fn plan(&self, isa: Isa, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32 {
+    /// Few open rows get no planes, and so are read by row.
+    pub fn plan(&self, isa: Isa, bins: &[u8; GROUPS], dither: u8, test: &mut Test) {
         let table = self;
-        dispatch!(isa, plan(table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32)
+        dispatch!(isa, plan(table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test));
     }
 }
 
 #[inline(always)]
-fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test) -> u32 {
+fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mut Test) {
     let mut rows = [0.0; GROUPS];
     for (rows, open) in rows.iter_mut().zip(test.open.0) {
         *rows = open.count_ones() as f32;
@@ -177,7 +176,6 @@ fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mu
     for (allowed, &bin) in test.allowed.iter_mut().zip(bins) {
         *allowed = table.allowed(choice, bin, dither);
     }
-    least as u32
 }
 
 /// For each count up to one more than the `tosses`, the chance of at most as many heads.

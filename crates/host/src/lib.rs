@@ -24,7 +24,7 @@ pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreada
 pub use floats::with_default_floats;
 pub use lost_pages::LostPages;
 pub use memory::{Counters, Fault, MemoryDisk, unix_path};
-pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes};
+pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes, wait_for};
 pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
 pub use real::{

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crate::real::system::{hints, read_ahead};
 
@@ -19,6 +20,9 @@ const QUIET_BATCHES: u32 = 8;
 const COUNTED_ONE_IN: u32 = 32;
 const ALERTING_BYTES: u64 = 64 << 10;
 
+/// A quick disk serves a search's pages within this time.
+const PATIENCE: Duration = Duration::from_millis(1);
+
 /// Starts loading mapped bytes from the disk, and returns at once. It costs a system call.
 pub fn fetch(bytes: &[u8]) {
     read_ahead(addresses_of(bytes));
@@ -29,6 +33,19 @@ pub fn fetch_all<'a>(pieces: impl IntoIterator<Item = &'a [u8]>, gap_bytes: usiz
     let fetch = Fetch::new(pieces, gap_bytes);
     fetch.start();
     fetch.0.iter().map(Range::len).sum()
+}
+
+/// Returns once some fetched pieces are in memory. It keeps its core at first, since a thread that
+/// sleeps may then wait milliseconds for background work to give the core back.
+#[allow(clippy::disallowed_methods, reason = "no result depends on how it waits")]
+pub fn wait_for<'a>(pieces: impl IntoIterator<Item = &'a [u8]>) {
+    let started = Instant::now();
+    for piece in pieces.into_iter().filter(|piece| !piece.is_empty()) {
+        while started.elapsed() < PATIENCE && !hints::uncached_runs(piece).is_empty() {
+            std::hint::spin_loop();
+        }
+        std::hint::black_box(piece[0] | piece[piece.len() - 1]);
+    }
 }
 
 /// A [`fetch`] of many pieces. It does no harm once they are unmapped, so any thread may start it later.

@@ -11,7 +11,7 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks};
+use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks, sketching};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
@@ -39,7 +39,7 @@ pub struct Index {
     /// Whether blobs may have been written or mapped since the last [`early_checks`].
     has_unchecked_blobs: bool,
     disk: Arc<dyn Disk>,
-    /// How many times since the last change deriving planes has met damage.
+    /// How many times since the last change deriving planes or sketches has met damage.
     failed_derivations: usize,
 }
 
@@ -48,6 +48,7 @@ pub struct Index {
 enum Task {
     Repair,
     DerivePlanes,
+    Sketch,
     Warm,
     ReviewCache,
     Compact,
@@ -56,7 +57,6 @@ enum Task {
     Convert,
     Purge,
     MaintainLeaves,
-    DeriveMagnitudes,
     Check,
     TidyCache,
 }
@@ -191,6 +191,14 @@ impl Index {
         self.may_derive() && self.last.search_index.lacks_planes(&*self.disk)
     }
 
+    fn sketching_step(&self) -> Option<sketching::Step> {
+        let Snapshot { records, search_index, .. } = &self.last;
+        // Work on the leaves reads all the codes, and wants the memory for them.
+        let is_settled = || !self.maintenance.has_work(search_index, records, || self.has_room_for_rebuild());
+        let step = sketching::next_step(records, &self.store, &*self.disk, is_settled);
+        step.filter(|&step| step == sketching::Step::Drop || self.may_derive())
+    }
+
     /// What is due, the most urgent first.
     fn due_tasks(&self) -> impl Iterator<Item = Task> + use<> {
         let Index { store, last: Snapshot { records, search_index, .. }, .. } = self;
@@ -202,6 +210,7 @@ impl Index {
         let tasks = [
             (Task::Repair, records.is_damaged()),
             (Task::DerivePlanes, self.lacks_planes()),
+            (Task::Sketch, self.sketching_step().is_some()),
             (Task::Warm, store.is_cold()),
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
@@ -212,10 +221,6 @@ impl Index {
             (Task::MaintainLeaves, self.maintenance.has_work(search_index, records, may_rebuild)),
             (Task::Purge, records.needs_purge()),
             (Task::Compact, garbage == Garbage::Due),
-            (
-                Task::DeriveMagnitudes,
-                self.may_derive() && search_index.lacks_magnitudes(records, &*self.disk),
-            ),
             (
                 Task::Check,
                 self.has_unchecked_blobs && early_checks::are_worthwhile(&self.last, store),
@@ -271,7 +276,7 @@ impl Index {
         // A repair that leaves damage would otherwise take turns with the checks for ever.
         self.has_unchecked_blobs |= !matches!(
             task,
-            Task::Repair | Task::DerivePlanes | Task::Warm | Task::ReviewCache | Task::TidyCache
+            Task::Repair | Task::DerivePlanes | Task::Sketch | Task::Warm | Task::ReviewCache | Task::TidyCache
         );
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, .. } = &mut change;
@@ -290,12 +295,9 @@ impl Index {
                 store.review_cache(true);
                 return Ok(());
             }
-            Task::DeriveMagnitudes => {
+            Task::Sketch => {
                 drop(change);
-                let Snapshot { records, search_index, .. } = &mut self.last;
-                search_index.derive_magnitudes(records);
-                self.failed_derivations += usize::from(records.is_damaged());
-                self.store.review_cache(false);
+                self.sketching_step().into_iter().for_each(|step| self.sketch(step));
                 return Ok(());
             }
             Task::TidyCache => {
@@ -345,6 +347,11 @@ impl Index {
         if has_grown {
             self.store.set_planed(search_index.planed_blobs());
         }
+    }
+
+    pub(crate) fn sketch(&mut self, step: sketching::Step) {
+        step.take(&mut self.last.records, &mut self.store);
+        self.failed_derivations += usize::from(self.last.is_damaged());
     }
 
     /// Takes a step. A job that fails, or whose commit does, starts again.

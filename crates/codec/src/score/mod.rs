@@ -5,11 +5,13 @@
 //! that neither an offset nor a near-duplicate costs precision.
 
 mod screen;
+mod sketch;
 
 use cellsync_kernels::trellis::{Coded, RoundedPoint};
-use cellsync_kernels::{Isa, prefetch};
+use cellsync_kernels::{Isa, dense, prefetch};
 
 pub use self::screen::Screen;
+pub use self::sketch::{Estimate, Sketcher};
 use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, anchor_of};
 use crate::{AnchorId, Anchors, CodeError, Metric, Space};
@@ -34,6 +36,10 @@ pub struct Scorer {
     products: Memo<f32>,
     /// Each anchor's row.
     differences: Memo<usize>,
+    /// The query's, under dot.
+    length: f32,
+    /// Room to make a code of a sketch.
+    words: Vec<[u8; 8]>,
 }
 
 impl Scorer {
@@ -41,8 +47,10 @@ impl Scorer {
     pub fn set_query(&mut self, anchors: &Anchors, point: &[f32]) {
         assert_eq!(point.len(), anchors.space().width());
         at_least(&mut self.rows, point.len())[..point.len()].copy_from_slice(point);
-        if anchors.space().metric() == Metric::Cosine {
-            self.rounded.set(Isa::best(), point);
+        match anchors.space().metric() {
+            Metric::Cosine => self.rounded.set(Isa::best(), point),
+            Metric::Dot => self.length = dense::dot(Isa::best(), point, point).sqrt(),
+            Metric::L2 => {}
         }
         self.products.entries.clear();
         self.differences.entries.clear();

@@ -6,6 +6,7 @@
 use cellsync_kernels::trellis::{CoarsePoint, Coded, RoundedPoint};
 use cellsync_kernels::{Isa, dense};
 
+use super::sketch::Sketch;
 use super::{Scorer, dot};
 use crate::code::Code;
 use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric};
@@ -72,15 +73,32 @@ impl<'a> Screen<'a> {
     /// A distance that `code` is very unlikely to be nearer than. It is minus infinity for a malformed code.
     #[inline]
     pub fn bound(&mut self, code: &[u8]) -> f32 {
-        self.try_bound(code).ok().filter(|bound| bound.is_finite()).unwrap_or(f32::NEG_INFINITY)
+        let code = Code::parse(self.anchors.space(), code);
+        finite(code.and_then(|code| self.try_bound(code, code.residual.bits)))
     }
 
+    /// Whether it can tell anything from sketches that have so many `planes`.
+    pub fn reads_sketches(&self, planes: usize) -> bool {
+        planes + 1 >= CoarsePoint::MIN_BITS && self.anchors.space().metric() != Metric::L2
+    }
+
+    /// The same bound from the head of a code's `sketch`, which must be of a kind that it reads.
     #[inline]
-    fn try_bound(&mut self, code: &[u8]) -> Result<f32, CodeError> {
+    pub fn bound_by_sketch(&mut self, sketch: &[u8]) -> f32 {
+        match Sketch::parse(self.anchors.space(), sketch) {
+            Ok(Sketch::Whole(code)) => self.bound(code),
+            Ok(Sketch::Top(code, bits)) => finite(self.try_bound(code, bits)),
+            Err(error) => finite(Err(error)),
+        }
+    }
+
+    /// The `code` may have only the top planes of its `bits`.
+    #[inline(always)]
+    fn try_bound(&mut self, mut code: Code<'_>, bits: usize) -> Result<f32, CodeError> {
         let (isa, space) = (self.isa, self.anchors.space());
-        let code = Code::parse(space, code)?;
-        let Coded { planes, bits, .. } = code.residual;
-        let head = Coded { planes: &planes[..self.blocks * bits], ..code.residual };
+        let Coded { planes, bits: present, .. } = code.residual;
+        let head = Coded { planes: &planes[..self.blocks * present], ..code.residual };
+        code.residual.bits = bits;
         let values = self.blocks * BLOCK;
         if space.metric() == Metric::L2 {
             let difference = self.scorer.difference(self.anchors, &code)?;
@@ -100,4 +118,9 @@ impl<'a> Screen<'a> {
         let rounding = ROUNDING_STEPS * self.scorer.rounded.step();
         Ok(2.0 - 2.0 * product - rounding - code.error(space).powi(2))
     }
+}
+
+#[inline]
+fn finite(bound: Result<f32, CodeError>) -> f32 {
+    bound.ok().filter(|bound| bound.is_finite()).unwrap_or(f32::NEG_INFINITY)
 }

@@ -10,6 +10,7 @@ mod kmeans;
 mod near_ties;
 mod region;
 mod screen;
+mod sketch;
 mod space;
 mod spare_bits;
 mod trial;

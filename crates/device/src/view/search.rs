@@ -48,7 +48,8 @@ impl View {
         // Only a capture can move, and its namesake in another region must not pass for it.
         rounds.pin(|hit| {
             regions.iter().any(|region| match region.name == hit.region {
-                true => region.records.as_ref().is_some_and(|it| it.contains(Key::of(&hit.id))),
+                // The key table is on the disk, and a region that holds captures seldom has any.
+                true => region.records.as_ref().is_some_and(|it| it.may_have_ids_of(device) && it.contains(Key::of(&hit.id))),
                 false => !matches!(region.find(&hit.id), Ok(None)),
             })
         });

@@ -13,6 +13,9 @@
 //! reads them, which pushes codes out. So when it has finished, it *tidies*: it evicts the unread leaves,
 //! and loads codes into all the memory that is free.
 //!
+//! Codes that have sketches are left on the disk, as a search reads only a few. The texts then
+//! take their turn, and more memory stays free, so that no search has to reclaim any.
+//!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
 //! over between two touches, and then only the kernel is quick enough to keep the leaves.
 
@@ -46,6 +49,8 @@ pub(super) type RankBytes = [u64; UNREACHED_RANK + 1];
 
 /// Memory left out of the plan, for the program and for all that passes through.
 const SLACK_BYTES: u64 = 24 << 20;
+/// And beside that for the codes that searches read between two reviews, if they go by sketches.
+const FINALISTS_BYTES: u64 = 40 << 20;
 /// How much may pass through the cache between two reviews, when memory is tight.
 const REVIEW_EVERY_BYTES: u64 = 4 << 20;
 /// If searches read this much from the disk, something else may have taken the memory.
@@ -193,6 +198,10 @@ pub(super) struct Cache {
     /// Whether memory is tight, and the writer has been at work since it last tidied.
     pub is_untidy: bool,
     pub claim: Claim,
+    /// Whether searches go by sketches of the codes.
+    pub is_sketched: bool,
+    /// What other indexes needed more than this one does its codes, at the last review.
+    pub ahead_of_codes: u64,
     /// Tells searches whether the plan leaves many codes out.
     pub are_codes_on_disk: Arc<AtomicBool>,
     /// And whether it leaves out leaves that have planes.
@@ -208,15 +217,25 @@ impl Cache {
         cache_bytes: impl FnOnce() -> u64,
         are_searches_paging: bool,
     ) {
-        let searched = self.searched_extents(segments, leaves);
+        let mut searched = self.searched_extents(segments, leaves);
+        let is_planned = |extent: &Extent| !self.is_sketched || extent.rank < UNREACHED_RANK;
         let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
         let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
+        let set_aside = if self.is_sketched { FINALISTS_BYTES } else { 0 };
+        let limit = limit.map(|bytes| bytes.saturating_sub(set_aside));
+        let mut unplanned = searched.split_off(searched.partition_point(is_planned));
         let mut wanted = RankBytes::default();
         searched.iter().for_each(|extent| wanted[extent.rank] += extent.len());
         let ahead = limit.map(|_| self.claim.renew(wanted)).unwrap_or_default();
         let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
-        self.plan.is_tight |= are_searches_paging;
-        self.are_codes_on_disk.store(!self.plan.holds_nearly_all_codes(), Relaxed);
+        self.plan.left_out.append(&mut unplanned);
+        if self.is_sketched {
+            self.plan.spare_bytes = Some(FINALISTS_BYTES);
+        }
+        self.plan.is_tight |= are_searches_paging || self.is_sketched;
+        self.ahead_of_codes = ahead[CODES_RANK];
+        let are_codes_on_disk = self.is_sketched || !self.plan.holds_nearly_all_codes();
+        self.are_codes_on_disk.store(are_codes_on_disk, Relaxed);
         let lacks_leaves = self.plan.left_out.iter().any(|extent| extent.rank == UNREACHED_RANK);
         self.are_planed_leaves_on_disk.store(lacks_leaves && !self.planed.is_empty(), Relaxed);
         self.is_untidy |= !self.plan.left_out.is_empty() && !are_searches_paging;
@@ -257,8 +276,9 @@ impl Cache {
         if self.plan.is_tight && is_due {
             cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
             // The pages of past hits would fill the spare memory, and searches would have to reclaim it.
-            texts_among(&self.plan.left_out)
-                .for_each(|it| it.advise(segments, it.start, Advice::Cold));
+            let of_hits = if self.is_sketched { UNREACHED_RANK } else { TEXTS_RANK };
+            let extents = self.plan.left_out.iter().filter(|it| it.rank == of_hits);
+            extents.for_each(|it| it.advise(segments, it.start, Advice::Cold));
             (self.untouched_bytes, self.paged_bytes) = (0, paged_bytes());
         }
         if self.plan.is_tight && !are_searches_paging {
@@ -324,7 +344,12 @@ impl Cache {
                 extents.extend((0..size).step_by(HUGE_PAGE_BYTES as usize).map(|start| {
                     let is_unread = self.is_unreached(segment)
                         || scanned.as_ref().is_some_and(|all| !all.contains(&(segment, start)));
-                    let rank = if rank == LEAVES_RANK && is_unread { UNREACHED_RANK } else { rank };
+                    let rank = match rank {
+                        LEAVES_RANK if is_unread => UNREACHED_RANK,
+                        CODES_RANK if self.is_sketched => UNREACHED_RANK,
+                        TEXTS_RANK if self.is_sketched => CODES_RANK,
+                        _ => rank,
+                    };
                     Extent { rank, segment, start, end: size.min(start + HUGE_PAGE_BYTES) }
                 }));
             }

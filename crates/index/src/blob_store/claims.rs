@@ -38,6 +38,10 @@ impl Claim {
         self.0.lock().is_loading = is_loading;
     }
 
+    pub fn is_loading(&self) -> bool {
+        self.0.lock().is_loading
+    }
+
     /// Says what it wants now, and gives how many of the others' bytes come before each rank of its own.
     pub fn renew(&self, bytes: RankBytes) -> RankBytes {
         self.0.lock().bytes = bytes;

@@ -122,6 +122,36 @@ impl BlobStore {
         self.cache.tidy(&self.segments);
     }
 
+    /// Says whether searches go by sketches, and so read few codes.
+    pub fn set_sketched(&mut self, is_sketched: bool) {
+        self.cache.is_sketched = is_sketched;
+        self.review_cache(false);
+    }
+
+    /// How large a page cache its codes need, with all that comes before them.
+    pub fn bytes_up_to_codes(&self) -> u64 {
+        self.cache.ahead_of_codes + self.bytes_of(Stream::Records)
+    }
+
+    /// What its texts and filters take.
+    pub fn payload_bytes(&self) -> u64 {
+        self.bytes_of(Stream::Texts) + self.bytes_of(Stream::Filters)
+    }
+
+    fn bytes_of(&self, stream: Stream) -> u64 {
+        self.segments.of(stream).map(|(_, size)| size).sum()
+    }
+
+    pub fn is_loading(&self) -> bool {
+        self.cache.claim.is_loading()
+    }
+
+    /// Frees the memory of some blobs.
+    pub fn evict(&self, ids: &[BlobId]) {
+        let locations = ids.iter().filter_map(|id| self.locations.get(id));
+        locations.for_each(|location| self.segments.advise(location, Advice::Cold));
+    }
+
     /// Whether upkeep may have pushed out what searches read, which [`BlobStore::set_planed`] mends.
     pub fn is_cache_untidy(&self) -> bool {
         self.cache.is_untidy

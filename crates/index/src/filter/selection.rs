@@ -55,8 +55,7 @@ impl Selection {
         filter.expression.for_each_condition(&mut |Condition { field, test }| {
             fields.extend((!matches!(test, Test::Match(_))).then_some(field.as_str()));
         });
-        let (shards, damaged): (Vec<_>, Vec<_>) =
-            records.shards().partition(|shard| records.is_shard_intact(shard, &fields));
+        let shards = Vec::from_iter(records.shards());
         let (mut pieces, mut workers) = (Piece::cut(&mut bits, &shards), Workers::default());
         if shards.len() >= SHARED_SHARDS {
             workers.share();
@@ -68,13 +67,14 @@ impl Selection {
                 if is_paging {
                     fetch(filter, records, &Vec::from_iter(pieces.iter().map(|piece| piece.shard)));
                 }
-                workers.run(pieces, |_, piece| piece.select(filter, records));
+                workers.run(pieces, |_, piece| piece.select(filter, &fields, records));
             };
             PAGING.with_borrow_mut(|paging| paging.watch(count, select));
         }
         let stretch = |piece: &Piece<'_>| (piece.shard.rows().start as usize / 64, piece.count);
         let mut stretches = BTreeMap::from_iter(pieces.iter().map(stretch));
-        let rows = damaged.iter().flat_map(|shard| shard.rows());
+        let damaged = pieces.iter().filter(|piece| piece.is_damaged);
+        let rows = Vec::from_iter(damaged.map(|piece| piece.shard.rows())).into_iter().flatten();
         let unindexed = rows.filter(|&row| records.is_live(row)).chain(records.unindexed_rows());
         records.visit(unindexed, |row, record| {
             if filter.accepts(record) {
@@ -150,6 +150,7 @@ struct Piece<'a> {
     shard: &'a Shard,
     words: &'a mut [u64],
     count: usize,
+    is_damaged: bool,
 }
 
 impl<'a> Piece<'a> {
@@ -162,17 +163,22 @@ impl<'a> Piece<'a> {
             let (gap, rest) = bits.split_at_mut(start - done);
             let (words, rest) = rest.split_at_mut(end - start);
             gap.fill(0);
-            pieces.push(Piece { shard, words, count: 0 });
+            pieces.push(Piece { shard, words, count: 0, is_damaged: false });
             (bits, done) = (rest, end);
         }
         bits.fill(0);
         pieces
     }
 
-    fn select(&mut self, filter: &Filter, records: &Records) {
+    /// The `fields` are those whose columns the filter reads.
+    fn select(&mut self, filter: &Filter, fields: &[&str], records: &Records) {
+        let Some(shard) = &records.checked_shard(self.shard, fields) else {
+            self.is_damaged = true;
+            return self.words.fill(0);
+        };
         let live = records.live_words().get(self.shard.rows().start as usize / 64..);
         self.words.copy_from_slice(&live.unwrap_or_default()[..self.words.len()]);
-        Evaluator { records, shard: self.shard }.apply(filter, self.words);
+        Evaluator { records, shard }.apply(filter, self.words);
         self.count = count_common(Isa::best(), self.words, self.words);
     }
 }

@@ -13,6 +13,11 @@ use crate::records::Records;
 /// Planes are derived again when searches have to scan one byte of their leaves in this many.
 const LAGGING_ONE_IN: usize = 32;
 
+/// Or when they have to scan one of their leaves in this many, and more than a few. However short a list
+/// is, opening and checking it takes as long as testing two thousand rows by their planes.
+const LAGGING_LEAVES_ONE_IN: usize = 16;
+const FEW_LEAVES: usize = 8;
+
 /// So few bytes are scanned in no time.
 const SLIGHT_BYTES: usize = 32 << 10;
 
@@ -75,10 +80,12 @@ impl Cover {
             Some((_, Change::Delta)) => leaf.blobs[Leaf::DELTA].len(),
             _ => bytes_of(std::slice::from_ref(leaf)),
         };
-        let lacking: usize = leaves.iter().zip(self.places(leaves)).map(lacking).sum();
+        let lacking = Vec::from_iter(leaves.iter().zip(self.places(leaves)).map(lacking));
+        let lagging = lacking.iter().filter(|&&bytes| bytes > 0).count();
         let is_mostly_gone = 2 * self.places(leaves).flatten().count() < self.changes.len();
-        self.is_due =
-            is_mostly_gone || lacking > SLIGHT_BYTES.max(bytes_of(leaves) / LAGGING_ONE_IN);
+        self.is_due = is_mostly_gone
+            || lagging > FEW_LEAVES.max(leaves.len() / LAGGING_LEAVES_ONE_IN)
+            || lacking.iter().sum::<usize>() > SLIGHT_BYTES.max(bytes_of(leaves) / LAGGING_ONE_IN);
     }
 
     /// For each of the branch's `leaves`, its position among those of the planes and what it has been

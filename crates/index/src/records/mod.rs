@@ -13,6 +13,7 @@ mod keys;
 mod pages;
 mod read;
 mod repair;
+mod sketches;
 mod stored;
 mod upkeep;
 pub(crate) mod word_index;
@@ -38,6 +39,7 @@ pub(crate) use draft::Draft;
 use field_index::FieldIndex;
 use keys::{Entry, Keys};
 use pages::{Pages, STRIPE_ROWS};
+pub(crate) use sketches::Sketches;
 pub use stored::StoredRecord;
 
 /// A record's number on this device. It never changes and is never reused.
@@ -68,6 +70,7 @@ struct Head {
 pub(crate) struct Records {
     pages: Pages,
     anchors: Anchors,
+    pub sketches: Sketches,
     /// A bit for each row.
     live: Column<u64, { kind::LIVE }>,
     count: usize,
@@ -119,6 +122,7 @@ impl Records {
         let records = Records {
             pages: Pages::load(space, store, head.end, &mut is_intact),
             anchors,
+            sketches: Sketches::default(),
             count: count_set(&live),
             live,
             cells: Cells::load(store),

@@ -7,10 +7,9 @@ use cellsync_codec::Screen;
 use cellsync_host::fetch_all;
 use cellsync_kernels::{prefetch, prefetch_start};
 
-use super::Part;
 use super::rerank::{Scored, keep};
-use super::score::{Share, Wanted, is_blank};
-use crate::records::{Records, Row};
+use super::score::{Scoring, Share, Wanted, is_blank};
+use crate::records::Row;
 
 /// How many matches are screened together. Their places fit the nearest cache.
 const SCREENED_ROWS: usize = 512;
@@ -24,14 +23,12 @@ const WAVE: usize = 16;
 /// How many rows ahead of the one that is screened a head and its anchor are fetched.
 const HEADS_AHEAD: usize = 8;
 
-/// What is asked of one part's matches: the `k` nearest to `point`, within `limit`.
+/// What is asked of one part's matches: the `k` nearest.
 #[derive(Clone, Copy)]
 pub(super) struct MatchTask<'a> {
-    pub parts: &'a [Part<'a>],
+    pub scoring: Scoring<'a>,
     pub part: u32,
-    pub point: &'a [f32],
     pub k: usize,
-    pub limit: f32,
 }
 
 /// A match, and a distance that it is very unlikely to be nearer than.
@@ -46,22 +43,33 @@ impl MatchTask<'_> {
     pub fn screen(self, share: &mut Share, rows: impl Iterator<Item = Row>) -> Vec<Screened> {
         let mut matches = Vec::with_capacity(4 * SCREENED_ROWS);
         rows.for_each(|row| matches.push(Screened { bound: f32::NEG_INFINITY, row }));
-        let (part, likeliest) = (self.parts[self.part as usize], 2 * self.k);
+        let (part, likeliest) = (self.scoring.parts[self.part as usize], 2 * self.k);
+        let is_sketched = self.scoring.uses_sketches && part.is_sketched();
         // Half of a code that is on the disk costs as much as the whole.
-        if matches.len() <= 4 * likeliest || !part.records.are_codes_in_memory() {
+        if matches.len() <= 4 * likeliest || !(is_sketched || part.records.are_codes_in_memory()) {
             self.score(share, matches);
             return Vec::new();
         }
-        share.set_query(self.parts, self.point);
+        share.set_query(self.scoring.parts, self.scoring.point);
         let scorer = &mut share.scorers[self.part as usize];
-        let Some(mut screen) = Screen::new(scorer, part.records.anchors()) else { return matches };
+        let (screen, sketches) = (Screen::new(scorer, part.records.anchors()), &part.records.sketches);
+        let screen = screen.filter(|screen| !is_sketched || screen.reads_sketches(sketches.planes));
+        let Some(mut screen) = screen else {
+            self.score(share, matches);
+            return Vec::new();
+        };
         for batch in matches.chunks_mut(SCREENED_ROWS) {
-            let codes = codes_of(part.records, batch);
+            if is_sketched {
+                let heads = places(batch, |row| sketches.prefetch_place(row), |row| sketches.get(row));
+                share.bytes += set_bounds(&mut screen, Screen::bound_by_sketch, &heads, batch);
+                continue;
+            }
+            let codes = places(batch, |row| part.records.prefetch_place(row), |row| part.records.code(row));
             share.bytes += part.watch(&mut share.paging, batch.len(), |is_paging| {
                 if is_paging {
                     fetch_all(codes.iter().copied(), 0);
                 }
-                set_bounds(&mut screen, &codes, batch)
+                set_bounds(&mut screen, Screen::bound, &codes, batch)
             });
         }
         self.score(share, take_likeliest(&mut matches, likeliest));
@@ -70,31 +78,41 @@ impl MatchTask<'_> {
 
     /// Scores the `matches` that their bounds don't rule out, and keeps the best `k` in the `share`.
     pub fn score(self, share: &mut Share, mut matches: Vec<Screened>) {
-        let MatchTask { parts, part, point, k, mut limit } = self;
-        keep(&mut matches, |one| one.bound < limit);
+        let MatchTask { mut scoring, part, k } = self;
+        keep(&mut matches, |one| one.bound < scoring.limit);
         for batch in matches.chunks(SCORED_ROWS) {
             let rows = batch.iter().map(|one| Wanted { part, row: one.row, at_most: f32::MAX });
-            share.score(parts, point, &Vec::from_iter(rows), limit, false);
+            share.score(scoring, &Vec::from_iter(rows), false);
             if share.scored.len() > k {
                 let order =
                     |a: &Scored, b: &Scored| a.partial_cmp(b).expect("distances are finite");
-                limit = share.scored.select_nth_unstable_by(k - 1, order).1.distance;
+                scoring.limit = share.scored.select_nth_unstable_by(k - 1, order).1.distance;
                 share.scored.truncate(k);
             }
         }
     }
 }
 
-fn codes_of<'a>(records: &'a Records, matches: &[Screened]) -> Vec<&'a [u8]> {
-    matches.iter().take(WAVE).for_each(|first| records.prefetch_place(first.row));
+/// What `find` gives for each of the `matches`, or else no bytes.
+fn places<'a>(
+    matches: &[Screened],
+    prefetch: impl Fn(Row),
+    find: impl Fn(Row) -> Option<&'a [u8]>,
+) -> Vec<&'a [u8]> {
+    matches.iter().take(WAVE).for_each(|first| prefetch(first.row));
     Vec::from_iter(matches.iter().enumerate().map(|(at, one)| {
-        matches.get(at + WAVE).inspect(|later| records.prefetch_place(later.row));
-        records.code(one.row).unwrap_or_default()
+        matches.get(at + WAVE).inspect(|later| prefetch(later.row));
+        find(one.row).unwrap_or_default()
     }))
 }
 
-/// Gives each of the `matches` the bound of its code. Returns how many bytes of the `codes` it has read.
-fn set_bounds(screen: &mut Screen<'_>, codes: &[&[u8]], matches: &mut [Screened]) -> usize {
+/// Gives each of the `matches` the `bound` of its code or sketch. Returns how many bytes of the `codes` it has read.
+fn set_bounds<'a>(
+    screen: &mut Screen<'a>,
+    bound: impl Fn(&mut Screen<'a>, &[u8]) -> f32,
+    codes: &[&[u8]],
+    matches: &mut [Screened],
+) -> usize {
     let touch_wave = |start| codes.iter().skip(start).take(WAVE).for_each(|it| prefetch_start(it));
     touch_wave(0);
     let mut bytes = 0;
@@ -109,7 +127,7 @@ fn set_bounds(screen: &mut Screen<'_>, codes: &[&[u8]], matches: &mut [Screened]
         bytes += screen.head(code).len();
         // Scoring a blank code notes the damage.
         if !is_blank(screen.head(code)) {
-            one.bound = screen.bound(code);
+            one.bound = bound(screen, code);
         }
     }
     bytes

@@ -71,6 +71,8 @@ pub struct Work {
     pub scanned: u32,
     /// Full codes scored.
     pub rescored: u32,
+    /// Sketches scored in their place.
+    pub sketched: u32,
     /// The bytes of the leaves and codes that each [`Stage`] read.
     pub bytes: [usize; Stage::ALL.len()],
 }
@@ -98,6 +100,10 @@ pub(crate) struct Part<'a> {
 const RESIDENT_ROWS: usize = 150_000;
 
 impl Part<'_> {
+    fn is_sketched(&self) -> bool {
+        !self.records.sketches.is_empty()
+    }
+
     /// [`Paging::watch`], if it is large.
     fn watch<T>(&self, paging: &mut Paging, pieces: usize, work: impl FnOnce(bool) -> T) -> T {
         if self.rows > RESIDENT_ROWS { paging.watch(pieces, work) } else { work(false) }
@@ -184,7 +190,10 @@ fn search_as_it_is<'a>(
                 record: record.filter(passes)?,
             })
         };
-        Vec::from_iter(best.iter().zip(hits::read(&rows, &mut workers())).filter_map(hit))
+        // The helpers have gone to sleep while the finalists were read.
+        let is_sketched = parts.iter().any(Part::is_sketched);
+        let workers = &mut if is_sketched { Workers::default() } else { workers() };
+        Vec::from_iter(best.iter().zip(hits::read(&rows, workers)).filter_map(hit))
     };
     Searcher::with(|searcher| {
         let work = match selections {

@@ -36,7 +36,7 @@ const SPARSE_ONE_IN: usize = 64;
 pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
     let rows: usize = parts.iter().map(|part| part.rows).sum();
     let is_affordable = matches as f32 <= AFFORDABLE_MATCHES
-        && parts.iter().all(|part| part.records.are_codes_in_memory());
+        && parts.iter().all(|part| part.records.can_score_thousands());
     matches <= FEW_MATCHES || is_affordable && matches <= rows / SPARSE_ONE_IN
 }
 
@@ -52,7 +52,7 @@ pub(super) fn is_scoring_quicker(
     // Blocks that have no match are often passed over.
     let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
     passing * MATCH_COST < share * cost + sifted / part.rows as f32
-        && part.records.are_codes_in_memory()
+        && part.records.can_score_thousands()
 }
 
 /// Scans the selected rows in some leaves.

@@ -6,10 +6,10 @@ use rustc_hash::FxHashSet;
 
 use super::Part;
 use super::matches::MatchTask;
-use super::score::{self, Share, Wanted};
+use super::score::{Finalist, Scoring, Share, Wanted};
 use super::workers::{SHARES, Workers};
 use crate::filter::Selection;
-use crate::records::Row;
+use crate::records::{Records, Row};
 
 /// So many rows are worth waking the helpers for, and so many make a share.
 const WAKING_ROWS: usize = 512;
@@ -75,24 +75,29 @@ pub(super) struct Reranker {
     point: Vec<f32>,
     /// The parts and rows that have been scored, or passed over for good.
     seen: FxHashSet<(u32, Row)>,
-    /// The `k` nearest rows so far, nearest first.
+    /// The `k` nearest rows so far, nearest first. A finalist stands at its upper bound.
     best: Vec<Scored>,
+    uses_sketches: bool,
+    finalists: Vec<Finalist>,
     k: usize,
-    /// How many codes have been scored, and their bytes.
+    /// How many codes and sketches have been scored, and their bytes.
     pub scored: usize,
+    pub sketched: usize,
     pub bytes: usize,
     /// Scratch.
     queue: Vec<Candidate>,
 }
 
 impl Reranker {
-    pub fn start(&mut self, point: &[f32], k: usize) {
+    pub fn start(&mut self, point: &[f32], k: usize, uses_sketches: bool) {
         self.shares.iter_mut().for_each(|share| share.has_query = false);
         point.clone_into(&mut self.point);
         self.seen.clear();
         self.seen.shrink_to(KEPT_ROWS);
         self.best.clear();
-        (self.k, self.scored, self.bytes) = (k, 0, 0);
+        self.finalists.clear();
+        self.uses_sketches = uses_sketches;
+        (self.k, self.scored, self.sketched, self.bytes) = (k, 0, 0, 0);
     }
 
     /// Keeps a row out of the hits.
@@ -176,7 +181,7 @@ impl Reranker {
             counts[(step as usize).min(MARGIN_STEPS - 1)] += 1;
             errors += one.error;
         }
-        let (error, mut rows) = (errors / self.queue.len() as f32, self.scored + self.queue.len());
+        let (error, mut rows) = (errors / self.queue.len() as f32, self.scored + self.sketched + self.queue.len());
         let margins = counts.iter().enumerate().rev().map_while(|(step, count)| {
             rows -= count;
             let affordable = most_risk.min(rows as f32 / (ROWS_PER_HIT * self.k as f32));
@@ -201,21 +206,60 @@ impl Reranker {
             workers.share();
         }
         let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
-        let (limit, shares) = (self.limit(), &mut self.shares[..used]);
+        let (limit, uses_sketches) = (self.limit(), self.uses_sketches);
+        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches };
+        let shares = &mut self.shares[..used];
         let of_share = |number| &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
         // Each thread would otherwise wait for the disk in each of its shares, one after another.
         let is_paging = shares.iter().any(|share| share.paging.is_likely());
         if is_paging {
-            workers.run(shares, |number, share| share.fetch(parts, of_share(number)));
+            workers.run(shares, |number, share| share.fetch(scoring, of_share(number)));
             if shares.iter().any(|share| share.awaits_disk) {
                 workers.pause();
-                score::wait_for(parts, rows);
+                scoring.wait_for(rows);
             }
         }
-        workers.run(shares, |number, share| {
-            share.score(parts, &self.point, of_share(number), limit, is_paging);
-        });
+        workers.run(shares, |number, share| share.score(scoring, of_share(number), is_paging));
         self.gather(used);
+    }
+
+    /// Has the disk load the codes of the likely finalists so far, while the search goes on.
+    pub fn expect_finalists(&self, parts: &[Part<'_>], workers: &Workers) {
+        let likely = self.finalists.iter().filter(|one| one.likely_from <= self.limit());
+        let scoring = Scoring { parts, point: &self.point, limit: 0.0, uses_sketches: false };
+        workers.delegate(scoring.fetcher(&Vec::from_iter(likely.map(|one| one.wanted))));
+    }
+
+    /// Scores the finalists by their full codes, as a rule in one wait for the disk. Returns false if their
+    /// upper bounds prove to have given too low a limit, so that the search may have passed over a hit.
+    pub fn settle(&mut self, parts: &[Part<'_>], workers: &mut Workers) -> bool {
+        let (limit, mut left) = (self.limit(), std::mem::take(&mut self.finalists));
+        if left.is_empty() {
+            return true;
+        }
+        keep(&mut left, |one| one.bound <= limit);
+        let key = |one: &Finalist| (one.wanted.part, one.wanted.row);
+        left.sort_unstable_by_key(key);
+        left.dedup_by_key(|one| key(one));
+        let hits = self.best.iter().map(|hit| (parts[hit.part as usize].records, hit.row));
+        Records::expect_hits(&Vec::from_iter(hits));
+        self.best.retain(|hit| left.binary_search_by_key(&(hit.part, hit.row), key).is_err());
+        workers.dismiss();
+        let likely = Vec::from_iter(left.extract_if(.., |one| one.likely_from <= limit));
+        self.score_finalists(parts, &likely, limit);
+        let exact = self.limit();
+        keep(&mut left, |one| one.bound <= exact);
+        self.score_finalists(parts, &left, limit);
+        self.limit() <= limit
+    }
+
+    fn score_finalists(&mut self, parts: &[Part<'_>], finalists: &[Finalist], limit: f32) {
+        let rows = Vec::from_iter(finalists.iter().map(|one| one.wanted));
+        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches: false };
+        scoring.fetcher(&rows)();
+        scoring.wait_for(&rows);
+        self.shares[0].score(scoring, &rows, true);
+        self.gather(1);
     }
 
     /// Finds the best of a `part`'s matches by their full codes.
@@ -250,7 +294,9 @@ impl Reranker {
         workers: &mut Workers,
         work: impl Fn(MatchTask<'_>, usize, &mut Share) + Sync,
     ) {
-        let task = MatchTask { parts, part, point: &self.point, k: self.k, limit: self.limit() };
+        let (limit, uses_sketches) = (self.limit(), self.uses_sketches);
+        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches };
+        let task = MatchTask { scoring, part, k: self.k };
         workers.run(&mut self.shares[..used], |number, share| work(task, number, share));
         for share in &mut self.shares[..used] {
             share.scored.retain(|one| self.seen.insert((one.part, one.row)));
@@ -263,7 +309,9 @@ impl Reranker {
         let most = self.k;
         for share in &mut self.shares[..used] {
             self.scored += std::mem::take(&mut share.count);
+            self.sketched += std::mem::take(&mut share.sketched);
             self.bytes += std::mem::take(&mut share.bytes);
+            self.finalists.append(&mut share.finalists);
             for one in share.scored.drain(..) {
                 if self.best.get(most - 1).is_none_or(|worst| one < *worst) {
                     self.best.insert(self.best.partition_point(|other| *other < one), one);

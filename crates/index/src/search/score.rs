@@ -1,17 +1,26 @@
 //! Scoring rows from their full codes, which lie scattered through the memory or the disk.
 
-use cellsync_codec::Scorer;
-use cellsync_host::{Paging, fetch_all};
+use cellsync_codec::{Estimate, Scorer};
+use cellsync_host::{Fetch, Paging, fetch_all};
 use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::Part;
 use super::lookahead::Lookahead;
 use super::matches::Screened;
 use super::rerank::Scored;
-use crate::records::Row;
+use crate::records::{Records, Row};
 
 /// How many rows ahead of the one that is scored a code and its anchor are fetched.
 const CODES_AHEAD: usize = 6;
+
+/// A sketch's bounds lie this many standard errors from its estimate. Each fails one time in 740.
+const SKETCH_MARGIN: f32 = 3.0;
+
+/// The worst hit's distance is seldom this many errors over the estimate that has its rank.
+const LIKELY_ERRORS: f32 = 0.75;
+
+/// A code is suspect if it lies this many times as far past its sketch's estimate.
+const SUSPECT_MARGINS: f32 = 2.0;
 
 /// A row to score.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +29,60 @@ pub(super) struct Wanted {
     pub row: Row,
     /// If it seems farther than this, its record is checked before it is passed over.
     pub at_most: f32,
+}
+
+/// A row whose sketch leaves it a chance.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Finalist {
+    pub wanted: Wanted,
+    /// A distance that it is very unlikely to be under.
+    pub bound: f32,
+    /// If the limit of the upper bounds is no lower than this, that of the full codes will probably be over its bound.
+    pub likely_from: f32,
+}
+
+/// What rows are scored against.
+#[derive(Clone, Copy)]
+pub(super) struct Scoring<'a> {
+    pub parts: &'a [Part<'a>],
+    pub point: &'a [f32],
+    pub limit: f32,
+    /// Whether a row that has a sketch is scored by that, at a distance that it is very unlikely to be over.
+    pub uses_sketches: bool,
+}
+
+impl<'a> Scoring<'a> {
+    #[inline]
+    fn records(&self, one: &Wanted) -> &'a Records {
+        self.parts[one.part as usize].records
+    }
+
+    #[inline]
+    fn sketch(&self, one: &Wanted) -> Option<&'a [u8]> {
+        self.uses_sketches.then(|| self.records(one).sketches.get(one.row))?
+    }
+
+    /// The codes that scoring some `rows` reads.
+    fn codes(self, rows: &[Wanted]) -> impl Iterator<Item = &'a [u8]> {
+        let read = rows.iter().filter(move |one| self.sketch(one).is_none());
+        read.filter_map(move |one| {
+            let records = self.records(one);
+            records.is_live(one.row).then(|| records.code(one.row))?
+        })
+    }
+
+    /// A call that asks the disk for those, which any thread may make at any time.
+    pub fn fetcher(self, rows: &[Wanted]) -> impl FnOnce() + Send + use<> {
+        let fetch = Fetch::new(self.codes(rows), 0);
+        // What this reads counts towards the next review of the page cache.
+        move || _ = Paging::default().watch_ahead(|| fetch.start())
+    }
+
+    /// Returns once the codes of `rows` have come from the disk. A helper that waited would seem to have
+    /// lost its core, and be moved to the caller's.
+    pub fn wait_for(self, rows: &[Wanted]) {
+        cellsync_host::wait_for(self.codes(rows));
+    }
 }
 
 /// One thread's share of the scoring.
@@ -32,10 +95,12 @@ pub(super) struct Share {
     pub paging: Paging,
     /// Whether its last [`Share::fetch`] found codes missing from the memory.
     pub awaits_disk: bool,
-    /// How many rows it has scored, their codes' bytes, and those of them that were within the limit.
+    /// How many codes and sketches it has scored, their bytes, and the rows that were within the limit.
     pub count: usize,
+    pub sketched: usize,
     pub bytes: usize,
     pub scored: Vec<Scored>,
+    pub finalists: Vec<Finalist>,
     /// A filter's matches that wait for a limit.
     pub screened: Vec<Screened>,
 }
@@ -52,79 +117,76 @@ impl Share {
     }
 
     /// Asks the disk for the codes of `rows`, which [`Share::score`] is to count.
-    pub fn fetch(&mut self, parts: &[Part<'_>], rows: &[Wanted]) {
-        self.awaits_disk = self.paging.watch_ahead(|| _ = fetch_all(codes_of(parts, rows), 0));
+    pub fn fetch(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
+        self.awaits_disk = self.paging.watch_ahead(|| _ = fetch_all(scoring.codes(rows), 0));
     }
 
-    /// Scores those of `rows` that are live, and keeps those within `limit` whose codes are sound.
-    pub fn score(
-        &mut self,
-        parts: &[Part<'_>],
-        point: &[f32],
-        rows: &[Wanted],
-        limit: f32,
-        are_fetched: bool,
-    ) {
-        self.set_query(parts, point);
-        let Share { scorers, paging, count, bytes, scored, .. } = self;
-        let largest = parts.iter().max_by_key(|part| part.rows).expect("a search has a part");
-        largest.watch(paging, rows.len(), |is_paging| {
+    /// Scores those of `rows` that are live, and keeps those within the limit whose codes are sound.
+    pub fn score(&mut self, scoring: Scoring<'_>, rows: &[Wanted], are_fetched: bool) {
+        self.set_query(scoring.parts, scoring.point);
+        let largest = scoring.parts.iter().max_by_key(|part| part.rows);
+        let mut paging = self.paging;
+        largest.expect("a search has a part").watch(&mut paging, rows.len(), |is_paging| {
             if is_paging && !are_fetched {
-                fetch_all(codes_of(parts, rows), 0);
+                fetch_all(scoring.codes(rows), 0);
             }
-            let (rows, code_bytes) = score_live(parts, scorers, rows, limit, scored);
-            *count += rows;
-            *bytes += code_bytes;
+            self.score_live(scoring, rows);
         });
+        self.paging = paging;
     }
-}
 
-/// Those of the live `rows`.
-fn codes_of<'a>(parts: &[Part<'a>], rows: &[Wanted]) -> impl Iterator<Item = &'a [u8]> {
-    rows.iter().filter_map(|one| {
-        let records = parts[one.part as usize].records;
-        records.is_live(one.row).then(|| records.code(one.row))?
-    })
-}
-
-/// Returns once the codes of `rows` have come from the disk. A helper that waited would seem to have
-/// lost its core, and be moved to the caller's.
-pub(super) fn wait_for(parts: &[Part<'_>], rows: &[Wanted]) {
-    let ends = codes_of(parts, rows).flat_map(|code| [code.first(), code.last()]);
-    std::hint::black_box(ends.flatten().fold(0, |all, byte| all | byte));
-}
-
-/// Appends the live `rows` that are within `limit`. Returns how many it has scored, and their codes' bytes.
-fn score_live(
-    parts: &[Part<'_>],
-    scorers: &mut [Scorer],
-    rows: &[Wanted],
-    limit: f32,
-    scored: &mut Vec<Scored>,
-) -> (usize, usize) {
-    let records = |one: &Wanted| parts[one.part as usize].records;
-    let rows = Lookahead::new(rows.iter(), |one| records(one).prefetch_place(one.row));
-    let live = rows.filter(|one| records(one).is_live(one.row));
-    let codes = live.map(|one| (one, records(one).code(one.row).unwrap_or_default()));
-    let mut codes = Lookahead::new(codes, |(_, code)| prefetch_start(code));
-    let load = |scorers: &[Scorer], &(one, code): &(&Wanted, &[u8])| {
-        prefetch(code);
-        scorers[one.part as usize].prefetch(records(one).anchors(), code);
-    };
-    codes.upcoming(CODES_AHEAD).for_each(|first| load(scorers, first));
-    let (mut count, mut bytes) = (0, 0);
-    while let Some((one @ &Wanted { part, row, at_most }, code)) = codes.next() {
-        codes.peek(CODES_AHEAD - 1).inspect(|later| load(scorers, later));
-        (count, bytes) = (count + 1, bytes + code.len());
-        let distance = scorers[part as usize].distance(records(one).anchors(), code);
-        if distance <= limit && distance.is_finite() {
-            scored.push(Scored { distance, part, row });
-        } else if distance > at_most || is_blank(code) {
-            // This notes any damage, which the answer must own up to.
-            records(one).checked(row);
+    fn score_live(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
+        let Share { scorers, count, sketched, bytes, scored, finalists, .. } = self;
+        let (records, limit) = (|one: &Wanted| scoring.records(one), scoring.limit);
+        let rows = Lookahead::new(rows.iter(), |one| match &records(one).sketches {
+            sketches if scoring.uses_sketches && !sketches.is_empty() => {
+                sketches.prefetch_place(one.row);
+            }
+            _ => records(one).prefetch_place(one.row),
+        });
+        let live = rows.filter(|one| records(one).is_live(one.row));
+        let codes = live.map(|one| match scoring.sketch(one) {
+            Some(sketch) => (one, sketch, true),
+            None => (one, records(one).code(one.row).unwrap_or_default(), false),
+        });
+        let mut codes = Lookahead::new(codes, |(_, code, _)| prefetch_start(code));
+        let load = |scorers: &[Scorer], &(one, code, _): &(&Wanted, &[u8], bool)| {
+            prefetch(code);
+            scorers[one.part as usize].prefetch(records(one).anchors(), code);
+        };
+        codes.upcoming(CODES_AHEAD).for_each(|first| load(scorers, first));
+        while let Some((one @ &Wanted { part, row, at_most }, code, is_sketch)) = codes.next() {
+            codes.peek(CODES_AHEAD - 1).inspect(|later| load(scorers, later));
+            *bytes += code.len();
+            let (scorer, anchors) = (&mut scorers[part as usize], records(one).anchors());
+            if is_sketch {
+                *sketched += 1;
+                match scorer.estimate(anchors, code) {
+                    Some(Estimate { distance, error }) if distance - SKETCH_MARGIN * error <= at_most => {
+                        let margin = SKETCH_MARGIN * error;
+                        if distance - margin <= limit {
+                            let wanted = Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };
+                            let likely_from = distance - LIKELY_ERRORS * error;
+finalists.push(Finalist { wanted, bound: distance - margin, likely_from });
+                        }
+                        let distance = distance + margin;
+                        scored.extend((distance <= limit).then_some(Scored { distance, part, row }));
+                    }
+                    // Its anchor may be damaged, which scoring it in full will show.
+                    _ => finalists.push(Finalist { wanted: *one, bound: f32::MIN, likely_from: f32::MIN }),
+                }
+                continue;
+            }
+            *count += 1;
+            let distance = scorer.distance(anchors, code);
+            if distance <= limit && distance.is_finite() {
+                scored.push(Scored { distance, part, row });
+            } else if distance > at_most || is_blank(code) {
+                // This notes any damage, which the answer must own up to.
+                records(one).checked(row);
+            }
         }
     }
-    (count, bytes)
 }
 
 /// Whether a code starts or ends with zeros, as one does that lies in an unreadable page.

@@ -21,6 +21,9 @@ use crate::records::Row;
 /// After so many codes a search has most of its hits, whose payloads can load while it goes on.
 const MOST_HITS_KNOWN: usize = 1024;
 
+/// These rounds are of the nearest leaves. Their finalists' codes can load during the long round that follows.
+const NEAR_ROUNDS: usize = 4;
+
 /// How many candidates' memory a searcher keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
 
@@ -73,8 +76,12 @@ impl Searcher {
     /// Searches the leaves, as far as each part's stop rule says. If the leaves prove damaged, it scores
     /// every row instead.
     pub fn scan(&mut self, task: Task<'_>) -> Work {
+        by_sketches_or_else_without(|uses_sketches| self.try_scan(task, uses_sketches))
+    }
+
+    fn try_scan(&mut self, task: Task<'_>, uses_sketches: bool) -> Option<Work> {
         let Task { parts, point, selections, .. } = task;
-        self.start(task);
+        self.start(task, uses_sketches);
         let Searcher { query, shards, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
@@ -95,11 +102,19 @@ impl Searcher {
         let start = |scope| Scan::start(scope, &mut workers);
         let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
 
-        let (mut reranked, mut is_going) = (0, true);
+        let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
+        let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
+        let is_sketched = uses_sketches && parts.iter().any(Part::is_sketched);
+        let (mut reranked, mut rounds, mut is_going) = (0, 0, true);
         let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
+            if is_sketched && rounds == NEAR_ROUNDS {
+                reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
+                reranker.expect_finalists(parts, &workers);
+            }
+            rounds += 1;
             if harvest.scanned >= MOST_HITS_KNOWN {
                 let new = reranker.best().iter().filter(|hit| expected.insert((hit.part, hit.row)));
                 let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
@@ -116,26 +131,26 @@ impl Searcher {
             }
         }
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
-        let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
-        let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
         reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
+        reranker.settle(parts, &mut workers).then_some(())?;
         // A page that failed just now may be of a leaf that had passed its check.
         if has_met_damage.into_inner() || trust != Trust::current() {
             drop(workers);
-            return self.score_all(task, |_, _| true);
+            return Some(self.score_all(task, |_, _| true));
         }
         traffic.add(Stage::Rerank, reranker.bytes);
-        Work {
+        Some(Work {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
             rescored: reranker.scored as u32,
+            sketched: reranker.sketched as u32,
             bytes: traffic.bytes(),
-        }
+        })
     }
 
     /// Scores every live or selected row that is `wanted`.
     pub fn score_all(&mut self, task: Task<'_>, wanted: impl Fn(u32, Row) -> bool) -> Work {
-        self.start(task);
+        self.start(task, false);
         let mut workers = Workers::default();
         for (part, Part { records, .. }) in (0..).zip(task.parts) {
             let rows: &mut dyn Iterator<Item = Row> = match task.selections {
@@ -158,26 +173,34 @@ impl Searcher {
 
     /// Finds the best of a filter's matches by their full codes alone.
     pub fn score_matches(&mut self, task: Task<'_>, mut workers: Workers) -> Work {
-        self.start(task);
-        for (part, matches) in (0..).zip(task.selections.unwrap_or_default()) {
-            self.reranker.score_matches(task.parts, part, matches, &mut workers);
-        }
-        self.scoring_work()
+        by_sketches_or_else_without(|uses_sketches| {
+            self.start(task, uses_sketches);
+            for (part, matches) in (0..).zip(task.selections.unwrap_or_default()) {
+                self.reranker.score_matches(task.parts, part, matches, &mut workers);
+            }
+            self.reranker.settle(task.parts, &mut workers).then(|| self.scoring_work())
+        })
     }
 
     /// The work of a search that scanned no leaves.
     fn scoring_work(&self) -> Work {
-        let mut work = Work { rescored: self.reranker.scored as u32, ..Work::default() };
+        let [rescored, sketched] = [self.reranker.scored, self.reranker.sketched].map(|it| it as u32);
+        let mut work = Work { rescored, sketched, ..Work::default() };
         work.bytes[Stage::Rerank as usize] = self.reranker.bytes;
         work
     }
 
     /// Forgets the last search.
-    fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>) {
-        self.reranker.start(point, k);
+    fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>, uses_sketches: bool) {
+        self.reranker.start(point, k, uses_sketches);
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
         self.harvest.candidates.clear();
         self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
         self.harvest.scanned = 0;
     }
+}
+
+/// Sketches give a limit that is only likely to hold, and a `search` gives nothing if it didn't.
+fn by_sketches_or_else_without(search: impl FnMut(bool) -> Option<Work>) -> Work {
+    [true, false].into_iter().find_map(search).expect("full codes give a limit that holds")
 }

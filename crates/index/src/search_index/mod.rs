@@ -1,7 +1,6 @@
 //! What makes search quick, all of which can be made again from the records: the leaves, their
 //! planes, and the stop rule that calibration chose for them.
 
-mod magnitudes;
 mod maintenance;
 mod planes;
 

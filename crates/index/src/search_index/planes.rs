@@ -9,7 +9,7 @@ use super::SearchIndex;
 use crate::blob_store::BlobId;
 use crate::leaves::Branch;
 use crate::planes::{Centres, Cover, Planes, heap_bytes};
-use crate::records::Records;
+use crate::records::{Records, Sketches};
 
 /// A scan of fewer rows takes no time.
 const LEAST_ROWS: usize = 20_000;
@@ -21,10 +21,14 @@ const STEP_ROWS: usize = 250_000;
 /// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
 
-/// Whether the heap may grow by so many `bytes`.
-pub(super) fn has_room_for(bytes: u64, disk: &dyn Disk) -> bool {
-    let spared = SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
-    disk.cache_bytes() >= bytes + spared
+/// Whether the heap may grow by the planes of so many `rows`. Sketches give way when memory gets
+/// short, so they count only against the next step.
+fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
+    let [bytes, step] = [rows, rows.min(STEP_ROWS)].map(|rows| heap_bytes(width, rows) as u64);
+    let (cache, sketches) = (disk.cache_bytes(), Sketches::process_bytes());
+    let heap = cellsync_host::heap_bytes().unwrap_or(0).saturating_sub(sketches);
+    cache.saturating_add(sketches) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
+        && cache >= step + SPARED_BYTES / 2
 }
 
 impl SearchIndex {
@@ -45,11 +49,7 @@ impl SearchIndex {
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
         let derive = |branch: &Branch| {
-            let cover = Cover::new(Planes::derive(&branch.leaves, centres.of(branch), records)?);
-            Some(match branch.cover.as_ref().filter(|former| former.magnitudes.is_some()) {
-                Some(former) => cover.refined(&branch.leaves, records, Some(former)),
-                None => cover,
-            })
+            Planes::derive(&branch.leaves, centres.of(branch), records).map(Cover::new)
         };
         let derived: Vec<_> = due.par_iter().map(|&at| derive(&branches[at])).collect();
         for (at, cover) in due.into_iter().zip(derived) {
@@ -71,8 +71,8 @@ impl SearchIndex {
         let is_due = |branch: &Branch| Cover::is_due(branch.cover.as_ref(), &branch.leaves);
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
         let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
-        let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
-        if bytes > 0 && !has_room_for(bytes, disk) {
+        let rows = bare.map(|it| self.rows_of(it)).sum();
+        if rows > 0 && !has_room_for(rows, self.tree.width(), disk) {
             due.retain(|&at| branches[at].cover.is_some());
         }
         due

@@ -52,10 +52,10 @@ impl CoarsePoint {
         CoarsePoint { blocks, lane_sums, step }
     }
 
-    /// Roughly the product with `coded`.
+    /// Roughly the product with `coded`, which may also be just the top planes of such a vector.
     #[inline]
     pub fn dot(&self, isa: Isa, coded: &Coded) -> f32 {
-        assert!(coded.bits >= Self::MIN_BITS);
+        assert!(coded.bits >= PLANES);
         let (&Coded { planes, bits, scale }, point) = (coded.checked(self.blocks.len() * 64), self);
         let sum = dispatch!(isa, dot(planes: &[[u8; 8]], bits: usize, point: &CoarsePoint) -> f32);
         sum * (self.step * scale * 127f32.recip())

@@ -1,16 +1,30 @@
 //! Checking a shard: whole when it is first read, and from then on only the columns that are.
+//!
+//! Checking a column of a large shard takes many times as long as a filter's look at it. So the first
+//! such columns that filters read are copied to the heap, where they need no further check.
 
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use memmap2::MmapMut;
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Shard;
 use crate::blob_store::{Blob, Check, Trust};
+use crate::records::Records;
 
 /// A smaller shard takes so little to hash that no search relies on an earlier check.
 const ALWAYS_CHECKED_BYTES: usize = 16 << 10;
+
+/// The columns of a smaller shard are not copied.
+const COPIED_FROM_BYTES: usize = 1 << 20;
+
+/// The most that all the process's copies take, and what they do.
+const MOST_COPIED_BYTES: usize = 32 << 20;
+static COPIED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 #[derive(Debug)]
 pub(super) struct ShardChecks {
@@ -18,6 +32,22 @@ pub(super) struct ShardChecks {
     whole: Check,
     /// By rising `field`. They are made once the whole has passed.
     parts: OnceLock<Box<[Part]>>,
+    copy: Mutex<Option<Arc<PartialCopy>>>,
+}
+
+/// A shard that has only some of its parts. The rest of it is untouched pages, which take no memory.
+#[derive(Debug)]
+struct PartialCopy {
+    shard: Shard,
+    /// As in [`Part`].
+    fields: Vec<u64>,
+    bytes: usize,
+}
+
+impl Drop for PartialCopy {
+    fn drop(&mut self) {
+        COPIED_BYTES.fetch_sub(self.bytes, Relaxed);
+    }
 }
 
 #[derive(Debug)]
@@ -31,7 +61,7 @@ struct Part {
 impl ShardChecks {
     pub fn new(blob: Blob) -> ShardChecks {
         let (bytes, whole) = blob.into_parts();
-        ShardChecks { bytes, whole, parts: OnceLock::new() }
+        ShardChecks { bytes, whole, parts: OnceLock::new(), copy: Mutex::default() }
     }
 
     /// Whether it is long, and the next check will read all of it.
@@ -53,6 +83,39 @@ impl ShardChecks {
             })
     }
 
+    /// A checked copy of what a reader of `fields` reads, if one is worth having. It waits for no lock.
+    fn copy(&self, shard: &Shard, fields: &[&str], of_whole: Trust) -> Option<Shard> {
+        if self.bytes.len() < COPIED_FROM_BYTES || of_whole == Trust::NONE {
+            return None;
+        }
+        let mut fields = Vec::from_iter(fields.iter().chain(&[""]).map(|it| xxh3_64(it.as_bytes())));
+        let former = self.copy.try_lock()?.clone();
+        if let Some(former) = &former {
+            fields.retain(|field| !former.fields.contains(field));
+            if fields.is_empty() {
+                return Some(former.shard.clone());
+            }
+            fields.extend(&former.fields);
+        }
+        self.whole.passes(&self.bytes, of_whole).then_some(())?;
+        let parts = self.parts(shard).iter().filter(|part| fields.contains(&part.field));
+        let bytes = parts.clone().map(|part| part.range.len().next_multiple_of(4096)).sum();
+        let has_room = COPIED_BYTES.load(Relaxed) + bytes <= MOST_COPIED_BYTES;
+        let mut memory = has_room.then(|| MmapMut::map_anon(self.bytes.len()))?.ok()?;
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::NoHugePage);
+        for Part { range, check, .. } in parts {
+            cellsync_host::fetch(&self.bytes[range.clone()]);
+            memory[range.clone()].copy_from_slice(&self.bytes[range.clone()]);
+            check.passes(&memory[range.clone()], Trust::NONE).then_some(())?;
+        }
+        let shard = Shard::new(shard.rows().start, Bytes::from_owner(memory));
+        COPIED_BYTES.fetch_add(bytes, Relaxed);
+        let copy = Arc::new(PartialCopy { shard: shard.clone(), fields, bytes });
+        self.copy.try_lock().into_iter().for_each(|mut kept| *kept = Some(copy.clone()));
+        Some(shard)
+    }
+
     fn parts(&self, shard: &Shard) -> &[Part] {
         self.parts.get_or_init(|| {
             let part = |(field, range): (&[u8], Range<usize>)| {
@@ -63,5 +126,13 @@ impl ShardChecks {
             parts.sort_unstable_by_key(|part| part.field);
             parts
         })
+    }
+}
+
+impl Records {
+    /// A `shard` as a filter may read it, at these `fields` only, unless it is damaged. That is then noted.
+    pub fn checked_shard(&self, shard: &Shard, fields: &[&str]) -> Option<Shard> {
+        let copy = self.field_index.checks[&shard.rows().start].copy(shard, fields, self.trust());
+        copy.or_else(|| self.is_shard_intact(shard, fields).then(|| shard.clone()))
     }
 }

@@ -1,0 +1,190 @@
+//! A *sketch*: the top few planes of a code, which tell nearly all of its distance from any query.
+//!
+//! The planes are scaled so that what they leave out is at right angles to the code's residual. The
+//! rotation makes its direction random, so an estimate has no bias and a known error, whatever the data.
+
+use bytemuck::{Pod, Zeroable};
+use cellsync_kernels::trellis::Coded;
+use cellsync_kernels::{Isa, dense};
+
+use super::{LEAST_KEPT, Scorer};
+use crate::code::{Code, storable_scale};
+use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric, Space};
+
+/// With this path, every value has one of the middle two of the four levels that its planes allow. That adds
+/// a fifth to the variance, which all sketches share, and lets the codes' own kernels read them.
+const MIDDLE_PATH: [u8; 8] = [0x88; 8];
+
+/// A gain is stored in these units.
+const GAIN_UNIT: f32 = 1.0 / 32768.0;
+
+/// Under cosine a nearer code is measured by differences, whose error shrinks with the distance.
+const NEAR: f32 = 0.25;
+
+/// What float32 may lose of a distance, as a share of it.
+const FLOAT_ERROR: f32 = 1e-6;
+
+/// Where a sketch has one more than its code's bits, in place of the fingerprint.
+const BITS_AT: usize = CODE_HEADER_BYTES - 1;
+
+/// A sketch is a code's header, its top planes or all of them, and this.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct Trailer {
+    /// What the scale is multiplied by.
+    gain: u16,
+    /// The top 16 bits of how far the sketch is from the code.
+    gap: u16,
+}
+
+/// What a sketch has of its code.
+pub(super) enum Sketch<'a> {
+    Whole(&'a [u8]),
+    /// A code whose planes are only the top ones, of so many.
+    Top(Code<'a>, usize),
+}
+
+impl<'a> Sketch<'a> {
+    /// It touches only the header. A sketch that was never written fails.
+    #[inline(always)]
+    pub fn parse(space: &Space, sketch: &'a [u8]) -> Result<Sketch<'a>, CodeError> {
+        let code = &sketch[..sketch.len().saturating_sub(size_of::<Trailer>())];
+        let bits = code.get(BITS_AT).and_then(|bits| bits.checked_sub(1)).ok_or(CodeError)?.into();
+        match code.get(..CODE_HEADER_BYTES + bits * space.width() / 8) {
+            Some(whole) => Ok(Sketch::Whole(whole)),
+            None => Ok(Sketch::Top(Code::parse(space, code)?, bits)),
+        }
+    }
+}
+
+/// A distance, as far as a sketch tells it.
+#[derive(Clone, Copy, Debug)]
+pub struct Estimate {
+    /// Of [`Scorer::distance`].
+    pub distance: f32,
+    /// Its standard error.
+    pub error: f32,
+}
+
+/// Makes the sketches of one size.
+#[derive(Debug)]
+pub struct Sketcher<'a> {
+    space: &'a Space,
+    planes: usize,
+    words: Vec<[u8; 8]>,
+    values: [Vec<f32>; 2],
+}
+
+impl<'a> Sketcher<'a> {
+    /// The length of a sketch that has so many `planes`.
+    pub fn sketch_bytes(space: &Space, planes: usize) -> usize {
+        CODE_HEADER_BYTES + planes * space.width() / 8 + size_of::<Trailer>()
+    }
+
+    /// Its sketches have so many `planes`, which must be from one to six.
+    pub fn new(space: &'a Space, planes: usize) -> Sketcher<'a> {
+        let values = [(); 2].map(|()| vec![0.0; space.width()]);
+        Sketcher { space, planes, words: Vec::new(), values }
+    }
+
+    /// Fills a `sketch` from the `bytes` of a code.
+    pub fn write(&mut self, bytes: &[u8], sketch: &mut [u8]) -> Result<(), CodeError> {
+        let (isa, Code { residual, .. }) = (Isa::best(), Code::parse(self.space, bytes)?);
+        let (sketch, trailer) = sketch.split_at_mut(sketch.len() - size_of::<Trailer>());
+        let (header, top) = sketch.split_at_mut(CODE_HEADER_BYTES);
+        header.copy_from_slice(&bytes[..CODE_HEADER_BYTES]);
+        header[BITS_AT] = residual.bits as u8 + 1;
+        let (top, mut gain, mut gap) = (top.as_chunks_mut().0, 1.0, 0.0);
+        if residual.bits <= self.planes {
+            top[..residual.planes.len()].copy_from_slice(residual.planes);
+        } else {
+            let blocks = residual.planes.chunks_exact(residual.bits);
+            for (top, block) in top.chunks_exact_mut(self.planes).zip(blocks) {
+                top.copy_from_slice(&block[residual.bits - self.planes..]);
+            }
+            // At a scale of one, no square overflows or underflows.
+            let [whole, rough] = &mut self.values;
+            let sketched = with_path(top, self.planes, 1.0, &mut self.words);
+            for (coded, values) in [(residual, &mut *whole), (sketched, &mut *rough)] {
+                values.fill(0.0);
+                Coded { scale: 1.0, ..coded }.add_to(isa, values);
+            }
+            gain = dense::dot(isa, whole, whole) / dense::dot(isa, whole, rough);
+            gain = (gain.clamp(0.5, 1.5) / GAIN_UNIT).round() * GAIN_UNIT;
+            rough.iter_mut().for_each(|value| *value *= gain);
+            gap = residual.scale * dense::squared_distance(isa, whole, rough).sqrt();
+        }
+        trailer.copy_from_slice(bytemuck::bytes_of(&Trailer {
+            gain: (gain / GAIN_UNIT) as u16,
+            gap: (storable_scale(gap).to_bits() >> 16) as u16,
+        }));
+        Ok(())
+    }
+}
+
+/// The vector that has these `top` planes in each block, and middling lower ones.
+#[inline]
+fn with_path<'a>(
+    top: &[[u8; 8]],
+    planes: usize,
+    scale: f32,
+    words: &'a mut Vec<[u8; 8]>,
+) -> Coded<'a> {
+    words.clear();
+    words.resize(top.len() + top.len() / planes, MIDDLE_PATH);
+    for (block, top) in words.chunks_exact_mut(planes + 1).zip(top.chunks_exact(planes)) {
+        // Word by word, as a call to copy so few would take longer.
+        block[1..].iter_mut().zip(top).for_each(|(word, top)| *word = *top);
+    }
+    Coded { planes: words, bits: planes + 1, scale }
+}
+
+impl Scorer {
+    /// What a `sketch` says of its code's distance, unless it or its anchor is malformed.
+    pub fn estimate(&mut self, anchors: &Anchors, sketch: &[u8]) -> Option<Estimate> {
+        let mut words = std::mem::take(&mut self.words);
+        let estimate = self.try_estimate(anchors, sketch, &mut words).ok();
+        self.words = words;
+        estimate.filter(|it| (it.distance + it.error).is_finite())
+    }
+
+    #[inline]
+    fn try_estimate(
+        &mut self,
+        anchors: &Anchors,
+        sketch: &[u8],
+        words: &mut Vec<[u8; 8]>,
+    ) -> Result<Estimate, CodeError> {
+        let trailer = sketch.last_chunk::<{ size_of::<Trailer>() }>().ok_or(CodeError)?;
+        let Trailer { gain, gap } = bytemuck::cast(*trailer);
+        let (space, gap) = (anchors.space(), f32::from_bits(u32::from(gap) << 16));
+        let (mut code, bits) = match Sketch::parse(space, sketch)? {
+            Sketch::Whole(code) => {
+                return Ok(Estimate { distance: self.try_distance(anchors, code)?, error: 0.0 });
+            }
+            Sketch::Top(code, bits) => (code, bits),
+        };
+        let Coded { planes: top, bits: planes, scale } = code.residual;
+        code.residual.bits = bits;
+        let (own_error, stretch) = (code.error(space), 1.0 + code.stretch);
+        code.residual = with_path(top, planes, scale * f32::from(gain) * GAIN_UNIT, words);
+        // Its product with a vector of unit length is off by this much.
+        let spread = stretch * gap * (space.width() as f32 - 1.0).sqrt().recip();
+        let estimate = |distance: f32, error: f32| {
+            Ok(Estimate { distance, error: error + FLOAT_ERROR * distance.abs() })
+        };
+        if space.metric() != Metric::L2 {
+            let product = self.product(anchors, &code)?;
+            if space.metric() == Metric::Dot {
+                return estimate(-product, spread * self.length);
+            } else if 2.0 - 2.0 * product > NEAR {
+                return estimate(2.0 - 2.0 * product, 2.0 * spread + self.rounded.step());
+            }
+        }
+        let square = code.residual.squared_distance(Isa::best(), self.difference(anchors, &code)?);
+        let to_code = square - gap * gap;
+        let distance = (to_code - own_error * own_error).max(LEAST_KEPT * to_code);
+        // A gap is rounded up by as much as a 128th.
+        estimate(stretch * distance, 2.0 * spread * square.sqrt() + gap * gap / 128.0)
+    }
+}

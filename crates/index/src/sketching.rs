@@ -1,0 +1,98 @@
+//! When an index has [`Sketches`]: while its codes don't fit in memory, and those do.
+
+use cellsync_codec::Sketcher;
+use cellsync_host::{Disk, heap_bytes};
+
+use crate::blob_store::BlobStore;
+use crate::records::{Records, Sketches};
+
+/// A smaller index's codes are too few to be what fills the memory.
+const LEAST_ROWS: usize = 150_000;
+
+/// The planes that sketches may have, the best first. Each one fewer doubles their error.
+const PLANES: [usize; 3] = [4, 3, 2];
+
+/// They can't be evicted, so they must leave this much memory for all else, and a quarter as much as
+/// the process's heap. They are dropped once a quarter of that has gone.
+const SPARED_BYTES: u64 = 160 << 20;
+
+/// What upkeep is to do about them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// With so many planes.
+    Begin(usize),
+    Extend,
+    Drop,
+}
+
+/// How a process's memory stands.
+#[derive(Clone, Copy, Debug)]
+struct Memory {
+    cache: u64,
+    heap: u64,
+    /// The page cache that an index's codes and payloads would need.
+    wanted: u64,
+}
+
+impl Memory {
+    /// What must be left if the heap grows by so many `bytes`.
+    fn spared(self, bytes: u64) -> u64 {
+        SPARED_BYTES.max((self.heap + bytes) / 4)
+    }
+
+    /// The most planes that there is room for, given the `bytes` that each number takes.
+    fn planes(self, bytes: impl Fn(usize) -> u64) -> Option<usize> {
+        let fits = |&planes: &usize| self.cache >= bytes(planes) + self.spared(bytes(planes));
+        PLANES.into_iter().find(fits).filter(|_| self.cache < self.wanted)
+    }
+
+    /// Whether sketches of so many `bytes` still have room, and the codes still wouldn't in their place.
+    fn keeps(self, bytes: u64) -> bool {
+        self.cache >= self.spared(0) / 4 * 3
+            && self.cache.saturating_add(bytes) < self.wanted + SPARED_BYTES
+    }
+}
+
+/// It begins only once the index `is_settled`.
+pub(crate) fn next_step(
+    records: &Records,
+    store: &BlobStore,
+    disk: &dyn Disk,
+    is_settled: impl Fn() -> bool,
+) -> Option<Step> {
+    let memory = || Memory {
+        cache: disk.cache_bytes(),
+        heap: heap_bytes().unwrap_or(0),
+        wanted: store.bytes_up_to_codes() + store.payload_bytes(),
+    };
+    let (sketches, rows) = (&records.sketches, records.count());
+    if !sketches.is_empty() {
+        return match memory().keeps(sketches.bytes()) {
+            true => sketches.lag(records.end()).then_some(Step::Extend),
+            false => Some(Step::Drop),
+        };
+    }
+    if rows < LEAST_ROWS || records.are_codes_in_memory() || store.is_loading() || !is_settled() {
+        return None;
+    }
+    let bytes = |planes| (rows * Sketcher::sketch_bytes(records.anchors().space(), planes)) as u64;
+    memory().planes(bytes).map(Step::Begin)
+}
+
+impl Step {
+    /// Nothing of it is stored, so it needs no commit.
+    pub fn take(self, records: &mut Records, store: &mut BlobStore) {
+        match self {
+            Step::Begin(planes) => {
+                records.sketches = Sketches::new(records.anchors().space(), planes);
+                records.derive_sketches(store);
+            }
+            Step::Extend => records.derive_sketches(store),
+            Step::Drop => records.sketches = Sketches::default(),
+        }
+        store.set_sketched(!records.sketches.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,184 @@
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use cellsync_codec::{Key, Metric, Space};
+use cellsync_host::MemoryDisk;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::StandardNormal;
+
+use super::{Memory, Step};
+use crate::{Filter, Index, Original, Query, Snapshot, search};
+
+const DIM: usize = 128;
+const MB: u64 = 1_000_000;
+
+/// Points in twenty clusters, with a common `offset` and lengths that vary.
+fn points(space: &Space, offset: f32, count: usize, seed: u64) -> Vec<Vec<f32>> {
+    let normal = |random: &mut ChaCha8Rng| [(); DIM].map(|()| random.sample(StandardNormal));
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let centres: [[f32; DIM]; 20] = std::array::from_fn(|_| normal(&mut random));
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    Vec::from_iter(centres.iter().cycle().take(count).map(|centre| {
+        let (noise, length) = (normal(&mut random), random.random_range(0.9..1.1));
+        let vector = Vec::from_iter((0..DIM).map(|i| offset + length * (centre[i] + noise[i])));
+        let mut point = vec![0.0; DIM];
+        space.project(&vector, &mut point).unwrap();
+        point
+    }))
+}
+
+fn add(index: &mut Index, points: &[Vec<f32>], numbers: Range<usize>) {
+    let originals = Vec::from_iter(numbers.map(|number| Original {
+        id: number.to_string(),
+        payload: format!(r#"{{"half":{},"fiftieth":{}}}"#, number % 2, number % 50),
+        point: points[number].clone(),
+        terms: Default::default(),
+    }));
+    let mut change = index.begin();
+    change.upsert_originals(&originals, &|_| None).unwrap();
+    change.commit(&[]).unwrap();
+}
+
+fn settle(index: &mut Index) {
+    while index.is_busy() {
+        index.maintain().unwrap();
+    }
+}
+
+fn settled(space: &Space, points: &[Vec<f32>]) -> (Index, Arc<MemoryDisk>) {
+    let disk = MemoryDisk::new(1);
+    let mut index = Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
+    add(&mut index, points, 0..points.len());
+    settle(&mut index);
+    (index, disk)
+}
+
+fn answer(snapshot: &Snapshot, point: &[f32], filter: Option<&Filter>) -> Vec<(String, f32)> {
+    let hits = search(&[snapshot], Query { point, k: 10, filter }).hits;
+    Vec::from_iter(hits.into_iter().map(|hit| (hit.record.id, hit.distance)))
+}
+
+/// How many hits are among the ten best by their full codes, at just those codes' distances.
+fn right_hits(sketched: &Snapshot, queries: &[Vec<f32>], filter: Option<&Filter>) -> usize {
+    let mut plain = sketched.clone();
+    plain.records.sketches = Default::default();
+    let right = queries.iter().map(|point| {
+        let deep = search(&[&plain], Query { point, k: 200, filter }).hits;
+        let is_right = |(id, distance): &(String, f32)| {
+            deep.iter().any(|hit| hit.record.id == *id && hit.distance == *distance)
+                && *distance <= deep[9].distance
+        };
+        answer(sketched, point, filter).into_iter().filter(is_right).count()
+    });
+    right.sum()
+}
+
+#[test]
+fn sketches_lose_no_recall_and_change_no_score_under_any_metric_or_filter() {
+    let filters = [r#"{}"#, r#"{"half":1}"#, r#"{"fiftieth":7}"#];
+    let filters = filters.map(|json| serde_json::from_str::<Filter>(json).unwrap());
+    let sets = [(Metric::Cosine, 0.5), (Metric::Dot, 0.5), (Metric::L2, 0.5), (Metric::L2, 2000.0)];
+    for (metric, offset) in sets {
+        let space = Space::new(DIM, metric, 1).unwrap();
+        let (mut index, _) = settled(&space, &points(&space, offset, 21_000, 1));
+        let queries = points(&space, offset, 100, 2);
+        for planes in [2, 4] {
+            index.sketch(Step::Begin(planes));
+            for filter in &filters {
+                let right = right_hits(&index.snapshot(), &queries, Some(filter));
+                assert!(right >= 985, "{metric} at {offset}, {planes}, {filter:?}: {right}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_search_by_sketches_reads_few_codes_but_its_hits() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let (mut index, _) = settled(&space, &points(&space, 0.5, 5000, 1));
+    index.sketch(Step::Begin(4));
+    let (snapshot, queries) = (index.snapshot(), points(&space, 0.5, 50, 2));
+    let work = queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
+    let (read, sketched) = work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
+    assert!(3 * read < sketched && read < 50 * 35, "{read} codes after {sketched} sketches");
+}
+
+#[test]
+fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_those_catch_up() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 34_000, 1);
+    let (mut index, _) = settled(&space, &points[..3000]);
+    index.sketch(Step::Begin(4));
+    add(&mut index, &points, 3000..points.len());
+    let mut change = index.begin();
+    let gone = (0..points.len()).step_by(3).map(|number| Key::of(&number.to_string()));
+    let cells = BTreeMap::from_iter(change.base().members().map(|it| (it.key, it.cell)));
+    change.remove_all(gone.map(|key| (cells[&key], key))).unwrap();
+    change.commit(&[]).unwrap();
+    for _ in 0..3 {
+        let snapshot = index.snapshot();
+        for (number, point) in points.iter().enumerate().step_by(100) {
+            let is_found = answer(&snapshot, point, None)[0].0 == number.to_string();
+            assert_eq!(is_found, number % 3 != 0, "{number}");
+        }
+        index.sketch(Step::Extend);
+    }
+    let records = index.snapshot().records;
+    assert!((0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row)));
+    // This disk's memory has room for every code.
+    settle(&mut index);
+    assert!(index.snapshot().records.sketches.is_empty());
+}
+
+/// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.
+#[test]
+fn a_limit_that_sketches_put_too_low_loses_no_hit() {
+    let space = Space::new(DIM, Metric::L2, 1).unwrap();
+    let random = &mut ChaCha8Rng::seed_from_u64(1);
+    let sphere = Vec::from_iter((0..30_000).map(|_| {
+        let values: [f32; DIM] = [(); DIM].map(|()| random.sample(StandardNormal));
+        let length = values.iter().map(|it| it * it).sum::<f32>().sqrt();
+        values.map(|value| value / length).to_vec()
+    }));
+    let (mut index, _) = settled(&space, &sphere);
+    let plain = answer(&index.snapshot(), &[0.0; DIM], None);
+    index.sketch(Step::Begin(2));
+    assert_eq!(answer(&index.snapshot(), &[0.0; DIM], None), plain);
+}
+
+#[test]
+fn damaged_codes_get_no_sketches_and_are_noted_even_if_they_have_them() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 3000, 1);
+    for is_sketched in [false, true] {
+        let (mut index, disk) = settled(&space, &points);
+        if is_sketched {
+            index.sketch(Step::Begin(4));
+        }
+        let files = disk.files().into_iter();
+        for (path, size) in files.filter(|(path, _)| path.extension().is_some_and(|it| it == "records")) {
+            (0..8 * size).step_by(499).for_each(|bit| disk.flip_mapped_bit(&path, bit).unwrap());
+        }
+        if is_sketched {
+            // The last stripe lies in another file.
+            assert!(answer(&index.snapshot(), &points[0], None).iter().all(|(id, _)| id != "0"));
+        } else {
+            index.sketch(Step::Begin(4));
+            assert!(index.snapshot().records.sketches.is_empty());
+        }
+        assert!(index.snapshot().is_damaged());
+    }
+}
+
+#[test]
+fn sketches_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
+    let bytes = |planes: usize| 2 * MB * (15 + 48 * planes as u64);
+    let under = |cap, heap| Memory { cache: (cap - heap) * MB, heap: heap * MB, wanted: 1050 * MB };
+    let planes = [512, 750, 850, 1000, 1400].map(|cap| under(cap, 305).planes(bytes));
+    assert_eq!(planes, [None, Some(2), Some(3), Some(4), None]);
+    let kept = [820, 1000, 1400, 1600].map(|cap| under(cap, 305 + 414).keeps(bytes(4)));
+    assert_eq!(kept, [false, true, true, false]);
+}

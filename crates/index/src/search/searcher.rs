@@ -121,7 +121,7 @@ impl Searcher {
                 hits::expect(&Vec::from_iter(rows), &mut workers);
             }
             for scan in &mut scans {
-                match scan.advance(reranker.limit(), shards, &mut workers, harvest) {
+                match scan.advance(reranker, shards, &mut workers, harvest) {
                     Round::Scanned => is_going = true,
                     Round::LeftMatches(matches) => {
                         reranker.score_matches(parts, scan.scope.number, matches, &mut workers);

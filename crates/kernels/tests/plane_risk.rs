@@ -65,21 +65,21 @@ type Drops = [[[u32; 4]; CHOICES.len()]; TRIED_BINS.len()];
 fn add_drops(query: &[f32], rest: &[f32], tables: &Tables, drops: &mut Drops) {
     let (width, mut prepared) = (query.len(), Query::default());
     prepared.fill(Isa::best(), query);
+    let [of_count, of_bin] = prepared.dithers(0);
     let mut order = Vec::from_iter((0..width).map(|at| (!query[at].abs().to_bits(), at)));
     order.select_nth_unstable(width.min(MOST_PLANES) - 1);
     order.truncate(MOST_PLANES);
     order.sort_unstable();
     for (bin, drops) in TRIED_BINS.into_iter().zip(drops) {
-        let cosine = f32::from(bin) / BINS as f32;
+        let cosine = (f32::from(bin) + 0.4) / BINS as f32;
         let sine = (1.0 - cosine * cosine).sqrt();
         let mut sums = [0.0_f32; 16];
         for (query, rest) in query.as_chunks::<16>().0.iter().zip(rest.as_chunks::<16>().0) {
             (0..16).for_each(|at| sums[at] += (cosine * query[at] + sine * rest[at]).abs());
         }
         let scale = bf16::from_f32(sums.iter().sum::<f32>().recip()).to_f32();
-        // Rounding to the nearest bin takes away the slack that a bin's width gives.
-        let estimated = cosine / (scale * planes::length_per_scale(width)) + 0.5 / BINS as f32;
-        let (bin, mut differing, mut read) = (planes::bin(estimated), 0, 0);
+        let estimated = cosine / (scale * planes::length_per_scale(width));
+        let (bin, mut differing, mut read) = (planes::dithered_bin(estimated, of_bin), 0, 0);
         for (choice, (planes, drops)) in CHOICES.into_iter().zip(drops).enumerate() {
             let before = std::mem::replace(&mut read, order.len().min(planes.into()));
             for &(_, at) in &order[before..read] {
@@ -87,7 +87,7 @@ fn add_drops(query: &[f32], rest: &[f32], tables: &Tables, drops: &mut Drops) {
                     u8::from((cosine * query[at] + sine * rest[at] >= 0.0) != (query[at] >= 0.0));
             }
             for ((table, _), drops) in tables.iter().zip(drops) {
-                *drops += u32::from(differing > table.allowed(choice, bin, prepared.dither(0)));
+                *drops += u32::from(differing > table.allowed(choice, bin, of_count));
             }
         }
     }

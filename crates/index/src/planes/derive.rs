@@ -8,9 +8,9 @@ use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query,
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 use cellsync_kernels::{Isa, dense};
 
-use super::memory::Lines;
 use super::{Groups, PlanedLeaf, Planes, Tail, slot_bytes};
 use crate::leaves::{Centroid, Leaf};
+use crate::lines::Lines;
 use crate::records::{Records, Row};
 
 /// A live row's code in its leaf.
@@ -44,7 +44,6 @@ impl Planes {
                 least_reciprocal: f32::MAX,
                 memory: Lines::zeroed(width * (lines | 1) + code_lines),
                 roster: Roster::default(),
-                rows: vec![[0; 4]; lines * LINE_ROWS],
             },
             centre: Query::default(),
             blocks: vec![0; LINE_ROWS / LANES * block_bytes(width)],
@@ -152,10 +151,10 @@ impl Maker {
             if lifter.offset.is_some() {
                 add += scale * offsets[at] + shift;
             }
-            let tail = Tail { row: code.row, add, shift };
-            slot[planes::row_bytes(width)..].copy_from_slice(bytemuck::bytes_of(&tail));
+            let scale_and_leaf = scale.to_bits() | u32::from(leaf);
+            let tail = Tail { scale_and_leaf, row: code.row, add, shift };
+            slot[width / 8..].copy_from_slice(bytemuck::bytes_of(&tail));
             self.rows[first + at] = Some(code.row);
-            self.planes.rows[first + at] = code.row.to_le_bytes();
             least = least.min(lifter.weight * add - shift + lifter.constant);
             longest = longest.max(scale);
         }

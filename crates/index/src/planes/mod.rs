@@ -17,20 +17,17 @@ mod centred;
 mod centres;
 mod cover;
 mod derive;
-mod magnitudes;
-mod memory;
 
 use std::fmt;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_kernels::planes::{GROUPS, Line, Marked, Roster, row_bytes, row_factors};
+use cellsync_kernels::planes::{GROUPS, Line, Marked, Roster};
 
 pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
 pub(crate) use self::cover::{Change, Cover};
-pub(crate) use self::magnitudes::{Magnitudes, Rough};
-use self::memory::Lines;
+use crate::lines::Lines;
 use crate::records::Row;
 
 /// The rows of one branch's leaves. Each has a *slot*, and 512 slots make a line.
@@ -46,8 +43,6 @@ pub(crate) struct Planes {
     memory: Lines,
     /// For finding the slots of a filter's matches.
     pub roster: Roster,
-    /// Each slot's row again.
-    pub rows: Vec<[u8; 4]>,
 }
 
 /// What the planes know of a leaf. Its rows fill whole groups, the nearest to its centroid first.
@@ -81,11 +76,13 @@ pub(crate) struct Groups {
     pub counts: [u8; GROUPS],
 }
 
-/// What follows a slot's signs and factors. Its estimate is
+/// What follows a slot's signs. Its estimate is
 /// `offset + along * add - pull * shift - scale * <signs, u>`, in the terms of its leaf.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Tail {
+    /// The scale, which is a bfloat16, and under it the leaf's position in [`Planes::leaves`].
+    scale_and_leaf: u32,
     pub row: Row,
     pub add: f32,
     /// `scale * <signs, m>`.
@@ -94,11 +91,8 @@ pub(crate) struct Tail {
 
 /// The bytes from one slot's code to the next. In 384 dimensions that is one cache line.
 pub(crate) const fn slot_bytes(width: usize) -> usize {
-    row_bytes(width) + size_of::<Tail>()
+    width / 8 + size_of::<Tail>()
 }
-
-/// The bytes of a slot after its signs.
-pub(crate) const END_BYTES: usize = slot_bytes(0);
 
 /// About how much memory the planes of so many rows take.
 pub(crate) fn heap_bytes(width: usize, rows: usize) -> usize {
@@ -135,11 +129,14 @@ impl PlanedLeaf {
 }
 
 impl Tail {
-    /// The scale and the tail of the slot that has this `end`.
     #[inline(always)]
-    pub fn of(end: &[u8; END_BYTES]) -> (f32, Tail) {
-        let (factors, tail) = end.split_at(row_bytes(0));
-        (row_factors(factors, 0).scale, bytemuck::pod_read_unaligned(tail))
+    pub fn scale(&self) -> f32 {
+        f32::from_bits(self.scale_and_leaf & !0xffff)
+    }
+
+    #[inline(always)]
+    pub fn leaf(&self) -> usize {
+        (self.scale_and_leaf & 0xffff) as usize
     }
 }
 

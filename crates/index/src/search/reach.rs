@@ -8,7 +8,7 @@ use super::traffic::Stage;
 use super::unscanned::Portion;
 use crate::filter::Selection;
 use crate::leaves::{CodeTerms, Leaf, LeafPosition};
-use crate::planes::{Centred, Change, Cover, Magnitudes, Planes};
+use crate::planes::{Centred, Change, Cover, Planes};
 
 /// How many centroids are being fetched while one is measured.
 const CENTROIDS_AHEAD: usize = 4;
@@ -61,7 +61,6 @@ impl Reach {
 /// A branch that has planes.
 pub(super) struct Planed<'a> {
     pub planes: &'a Planes,
-    pub magnitudes: Option<&'a Magnitudes>,
     /// Its position among the part's branches, and that of its [`Centred`] query.
     branch: u32,
     pub query: usize,
@@ -145,18 +144,7 @@ impl<'a> Planed<'a> {
         let mut distances = Vec::with_capacity(reaches.len());
         distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
         distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let magnitudes = cover.magnitudes.as_deref();
-        Planed {
-            planes,
-            magnitudes,
-            branch,
-            query: number,
-            reaches,
-            matches,
-            open_share,
-            is_tested,
-            distances,
-        }
+        Planed { planes, branch, query: number, reaches, matches, open_share, is_tested, distances }
     }
 
     /// Starts loading what is known of a leaf.

@@ -284,3 +284,20 @@ fn rivals(hits: &[Scored]) -> [f32; TENTHS] {
 fn block_scan_lines(scope: &Scope<'_>) -> f32 {
     (scope.query.width() + 64) as f32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_many_true_hits_are_yet_to_be_found_they_beat_their_tenths_rival() {
+        for k in 10..=100 {
+            let hit = |row| Scored { distance: row as f32, part: 0, row };
+            let rivals = rivals(&Vec::from_iter((0..k).map(hit)));
+            for unfound in 1..=k {
+                let (best_pushed_out, tenths) = (hit(k - unfound), (10 * unfound).div_ceil(k));
+                assert!(best_pushed_out.distance <= rivals[tenths as usize - 1]);
+            }
+        }
+    }
+}

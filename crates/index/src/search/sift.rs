@@ -4,9 +4,8 @@ use std::borrow::Cow;
 use std::f32::consts::FRAC_PI_2;
 use std::mem::swap;
 
-use cellsync_kernels::planes::{
-    self, BINS, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Products, Table, Test,
-};
+use bytemuck::{Zeroable, cast};
+use cellsync_kernels::planes::{self, GROUPS, LINE_ROWS, Line, Products, Table, Test};
 use cellsync_kernels::{Isa, prefetch, prefetch_start};
 
 use super::blocks::Harvest;
@@ -15,10 +14,13 @@ use super::rerank::{Candidate, WIDEST_MARGIN};
 use super::scope::Scope;
 use super::sieve::{Place, Sieve};
 use super::traffic::Stage;
-use crate::planes::{Centred, END_BYTES, Groups, Rough, Tail, slot_bytes};
+use crate::planes::{Centred, Groups, Tail, slot_bytes};
 
 /// How many lines are counted together.
 const BATCH_LINES: usize = 32;
+
+/// One piece of other work in this many is the planning of a line. Memory would fall idle during two in a row.
+const PLANNING_TURNS: usize = 4;
 
 /// How many lines ahead of the one that is planned another's groups are fetched.
 const GROUPS_AHEAD: usize = 3;
@@ -58,7 +60,6 @@ impl Sifting {
             batches.flat_map(|it| it.chunks(it.len().div_ceil(it.len().div_ceil(BATCH_LINES))));
         let (mut counting, mut estimating): (Option<Branch<'_>>, Option<Branch<'_>>) = (None, None);
         let (mut opened, mut plane_lines, mut rows) = (0, 0, 0);
-        let (mut rough, mut finer) = (Vec::new(), Vec::new());
         for batch in batches.chain([&[][..]; 2]) {
             let planning = batch.first().map(|first| {
                 let planed = &sieve.branches[first.branch as usize];
@@ -68,24 +69,29 @@ impl Sifting {
                 estimating.map(|it| Estimator::new(scope, it, survivors, self.limit));
             let mut places = batch.iter();
             planned.clear();
+            let mut turn = 0;
             let mut step = || {
-                if let Some(estimator) = estimator.as_mut().filter(|it| !it.products.is_empty()) {
-                    estimator.advance(scope, harvest, &mut rough);
-                } else if let Some((branch, place)) = planning.zip(places.next()) {
+                turn += 1;
+                let estimator = estimator.as_mut().filter(|it| !it.products.is_empty());
+                if turn % PLANNING_TURNS == 0
+                    && let Some((branch, place)) = planning.zip(places.next())
+                {
                     self.plan(branch, place.line, planned);
-                } else {
-                    return false;
+                } else if let Some(estimator) = estimator {
+                    estimator.advance(scope, harvest);
                 }
-                true
             };
             found.clear();
             if let Some((Planed { planes, .. }, query)) = counting {
                 let planes = (planes.planes(), planes.stride());
-                planes::count_while(isa, &query.prepared, planes, tests, found, &mut || _ = step());
+                planes::count_while(isa, &query.prepared, planes, tests, found, &mut step);
             }
-            while step() {}
-            estimating.inspect(|&branch| refine(branch, &rough, &mut finer, harvest));
-            rough.clear();
+            while let Some(estimator) = estimator.as_mut().filter(|it| !it.products.is_empty()) {
+                estimator.advance(scope, harvest);
+            }
+            if let Some(branch) = planning {
+                places.for_each(|place| self.plan(branch, place.line, planned));
+            }
             plane_lines += planned.iter().map(|test| usize::from(test.planes)).sum::<usize>();
             (opened, rows) = (opened + batch.len(), rows + found.len());
             (counting, estimating) = (planning, counting);
@@ -115,7 +121,8 @@ impl Sifting {
             test.open.0.iter_mut().zip(matches.0).for_each(|(open, matches)| *open &= matches);
         }
         if !is_empty(&test.open) {
-            self.table.plan(Isa::best(), &bins, query.prepared.dither(line), &mut test);
+            let [dither, _] = query.prepared.dithers(line);
+            self.table.plan(Isa::best(), &bins, dither, &mut test);
             tests.push(test);
         }
     }
@@ -152,8 +159,9 @@ impl Sifting {
             let rows = !u32::MAX.unbounded_shl(groups.counts[group].into());
             test.open.0[group] = is_within[group] & may_hit & rows;
         }
+        let [_, dither] = query.prepared.dithers(line);
         for group in 0..GROUPS {
-            bins[group] = bin_without_branches(cosines[group]);
+            bins[group] = planes::dithered_bin(cosines[group], dither);
         }
         (test, bins)
     }
@@ -164,12 +172,10 @@ struct Estimator<'a> {
     products: Products<'a>,
     codes: &'a [u8],
     slot_bytes: usize,
-    groups: &'a [Groups],
     reaches: &'a [Reach],
     pull: f32,
     margin: f32,
     limit: f32,
-    is_refined: bool,
 }
 
 impl<'a> Estimator<'a> {
@@ -179,12 +185,10 @@ impl<'a> Estimator<'a> {
             products: Products::new(Isa::best(), &query.prepared, codes, slot_bytes, slots),
             codes,
             slot_bytes,
-            groups: &planed.planes.groups,
             reaches: &planed.reaches,
             pull: query.pull,
             margin: scope.part.rule.margin,
             limit,
-            is_refined: planed.magnitudes.is_some(),
         }
     }
 
@@ -192,65 +196,33 @@ impl<'a> Estimator<'a> {
     ///
     /// It takes each step for all four, since a core that runs in order would wait after each of one row's.
     #[inline(never)]
-    fn advance(&mut self, scope: &Scope<'_>, harvest: &mut Harvest, rough: &mut Vec<Rough>) {
+    fn advance(&mut self, scope: &Scope<'_>, harvest: &mut Harvest) {
         let Some((slots, products)) = self.products.next() else { return };
-        let Estimator { codes, slot_bytes, groups, reaches, pull, margin, limit, .. } = *self;
-        let mut leaves = [0; 4];
-        let mut ends = [&[0; END_BYTES]; 4];
+        let Estimator { codes, slot_bytes, reaches, pull, margin, limit, .. } = *self;
+        let mut tails = [Tail::zeroed(); 4];
         for at in 0..4 {
-            let slot = slots[at] as usize;
-            leaves[at] = groups[slot / LINE_ROWS].leaves[slot / GROUP_ROWS % GROUPS];
-            ends[at] = codes[..(slot + 1) * slot_bytes].last_chunk().expect("a slot has an end");
+            let bytes = codes[..(slots[at] as usize + 1) * slot_bytes].last_chunk();
+            tails[at] = cast::<[u8; size_of::<Tail>()], _>(*bytes.expect("a slot has a tail"));
         }
-        let reaches = leaves.map(|leaf| &reaches[usize::from(leaf)]);
+        let reach = |at: usize| &reaches[tails[at].leaf()];
+        let reaches = [reach(0), reach(1), reach(2), reach(3)];
         let [mut estimates, mut errors, mut bounds] = [[0.0; 4]; 3];
         for at in 0..4 {
-            let (reach, (scale, Tail { add, shift, .. })) = (reaches[at], Tail::of(ends[at]));
-            estimates[at] = reach.terms.known(add) - pull * shift - scale * products[at];
-            errors[at] = scale * reach.terms.error + reach.rounding * WIDEST_MARGIN.recip();
+            let (Reach { terms, rounding, .. }, tail) = (reaches[at], tails[at]);
+            estimates[at] = terms.known(tail.add) - pull * tail.shift - tail.scale() * products[at];
+            errors[at] = tail.scale() * terms.error + rounding * WIDEST_MARGIN.recip();
             bounds[at] = estimates[at] - margin * errors[at];
         }
-        let mut within = (0..4).fold(0_u32, |all, at| all | u32::from(bounds[at] <= limit) << at);
-        while within != 0 {
-            let at = within.trailing_zeros() as usize % 4;
-            within &= within - 1;
-            let (slot, (scale, Tail { row, .. })) = (slots[at], Tail::of(ends[at]));
-            let is_padding = at > 0 && slot == slots[at - 1];
-            if !is_padding && scope.selection.is_none_or(|matches| matches.contains(row)) {
+        for at in 0..4 {
+            if bounds[at] <= limit
+                && (at == 0 || slots[at] != slots[at - 1])
+                && scope.selection.is_none_or(|matches| matches.contains(tails[at].row))
+            {
                 // A margin that is wider than reranking's counts as a greater error.
                 let error = (margin * WIDEST_MARGIN.recip()).max(1.0) * errors[at];
-                let (estimate, part) = (estimates[at], scope.number);
+                let (estimate, part, row) = (estimates[at], scope.number, tails[at].row);
                 harvest.candidates.push(Candidate { estimate, error, part, row });
-                if self.is_refined {
-                    let (along, error) = (reaches[at].terms.along, scale * reaches[at].terms.error);
-                    rough.push(Rough { slot, scale, product: products[at], along, error });
-                }
             }
         }
     }
-}
-
-/// Gives the last candidates of a `harvest`, which are `rough`, the estimates of two bits a value.
-fn refine(
-    (planed, query): Branch<'_>,
-    rough: &[Rough],
-    products: &mut Vec<f32>,
-    harvest: &mut Harvest,
-) {
-    let Some(magnitudes) = planed.magnitudes else { return };
-    let changes = magnitudes.refine((&query.prepared, query.pull), rough, products);
-    let first = harvest.candidates.len() - rough.len();
-    for (candidate, (change, less_error)) in harvest.candidates[first..].iter_mut().zip(changes) {
-        candidate.estimate += change;
-        candidate.error -= less_error;
-    }
-}
-
-/// [`planes::bin`] of a cosine that is not negative, or on an edge the one before.
-#[inline(always)]
-fn bin_without_branches(cosine: f32) -> u8 {
-    /// Adding this leaves a small float's nearest integer in the low bits.
-    const ROUND: f32 = 12_582_912.0;
-    let (scaled, last) = (cosine * BINS as f32 - 0.5, (BINS - 1) as f32);
-    (if scaled < last { scaled } else { last } + ROUND).to_bits() as u8
 }

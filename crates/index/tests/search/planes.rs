@@ -42,10 +42,14 @@ struct Subjects {
 
 impl Subjects {
     fn new(dim: usize) -> Subjects {
+        Subjects::sized(dim, 40, ROWS)
+    }
+
+    fn sized(dim: usize, subjects: usize, rows: usize) -> Subjects {
         let mut source = Source::new();
-        let centres = source.blob(40, dim);
+        let centres = source.blob(subjects, dim);
         let mut subjects = Subjects { source, centres, rows: Vec::new(), planted: 0 };
-        subjects.rows = subjects.draw(ROWS);
+        subjects.rows = subjects.draw(rows);
         subjects
     }
 
@@ -172,6 +176,37 @@ fn planes_drop_hardly_more_hits_at_the_limit_than_their_risk() {
         let loss = model.measure(&queries, 10).0 - with_planes;
         assert!(loss <= 0.004, "{metric}: {loss}");
     }
+}
+
+/// However many hits lie in far leaves, they only just beat the near rows that they push out, which is the
+/// worst case for a risk that is spread.
+#[test]
+#[ignore = "only an index of half a million rows spreads its risk, so run it after a change to that"]
+fn a_spread_risk_loses_no_more_than_its_budget_however_many_hits_lie_far() {
+    let mut subjects = Subjects::sized(WIDE, 1400, 700_000);
+    let kinds = [1, 3, 6, 10].map(|far| {
+        let queries = Vec::from_iter((0..200).map(|at| {
+            unit(&plus(&unit(&subjects.source.noise(WIDE)), 0.2, &unit(&subjects.centres[at * 7])))
+        }));
+        for query in &queries {
+            let score = |rank: usize| 0.31 + 0.01 * rank as f32;
+            for (rank, near) in subjects.beside(query, 10).chunks(1).enumerate() {
+                subjects.plant(query, score(rank), near);
+            }
+            let hits = subjects.draw(far);
+            subjects.plant(query, score(far - 1) + 0.004, &hits);
+        }
+        (far, queries)
+    });
+    let mut model = settled(Metric::Cosine, &subjects.rows);
+    let with_planes = kinds.each_ref().map(|(_, queries)| model.measure(queries, 10).0);
+    model.reopen();
+    let mut losses = Vec::new();
+    for ((far, queries), with_planes) in kinds.iter().zip(with_planes) {
+        losses.push(model.measure(queries, 10).0 - with_planes);
+        println!("{far} far hits: a recall of {with_planes}, after losing {losses:?}");
+    }
+    assert!(losses.iter().all(|&loss| loss <= 0.015), "{losses:?}");
 }
 
 #[test]

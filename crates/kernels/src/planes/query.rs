@@ -52,11 +52,14 @@ impl Query {
         }
     }
 
-    /// A byte for [`Table::allowed`](super::Table::allowed). It comes from the low bits of the rotated values,
-    /// so over the rotation it is a fair draw. It differs by `line`, so that hits don't share their luck.
+    /// Bytes for [`Table::allowed`](super::Table::allowed) and [`dithered_bin`](super::dithered_bin). They come
+    /// from the low bits of the rotated values, so over the rotation they are fair draws. They differ by `line`,
+    /// so that hits don't share their luck.
     #[inline]
-    pub fn dither(&self, line: u32) -> u8 {
-        (self.hash.wrapping_add(line).wrapping_mul(0x9e37_79b9) >> 24) as u8
+    pub fn dithers(&self, line: u32) -> [u8; 2] {
+        let [first, second, ..] =
+            self.hash.wrapping_add(line).wrapping_mul(0x9e37_79b9).to_be_bytes();
+        [first, second]
     }
 
     /// The most that a product can be off by, through the rounding of the query. As a rule it is

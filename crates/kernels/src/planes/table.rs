@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use super::allowance::{Allowances, allowances};
 use super::{GROUPS, LINE_ROWS, MOST_PLANES, Test};
 use crate::Isa;
-use crate::simd::{LANES, Simd, dispatch};
+use crate::simd::{LANES, ROUNDER, Simd, dispatch};
 
 /// Cosines from 0 to 1 fall into this many bins.
 pub const BINS: usize = 128;
@@ -34,6 +34,15 @@ const SURVIVOR_LINES: f32 = 2.0;
 #[inline(always)]
 pub fn bin(cosine: f32) -> u8 {
     ((cosine * BINS as f32) as u8).min(BINS as u8 - 1)
+}
+
+/// The [`bin`] of a cosine that is not negative or, as often as the cosine is near it, the next one. That
+/// is for a `dither` that is as likely to be any byte, whatever the row is. It has no branch.
+#[inline(always)]
+pub fn dithered_bin(cosine: f32, dither: u8) -> u8 {
+    let (scaled, last) =
+        (cosine * BINS as f32 + (f32::from(dither) / 256.0 - 0.5), (BINS - 1) as f32);
+    (if scaled < last { scaled } else { last } + ROUNDER).to_bits() as u8
 }
 
 /// What turns a row's `scale`, which is `|r|² / |r|₁`, into an estimate of `|r|`.
@@ -132,7 +141,7 @@ impl Table {
     /// The disagreements to allow under one of the [`CHOICES`], for a least cosine in `bin`.
     ///
     /// The count that would spend the risk is seldom whole, so a `dither` rounds it up or down. That must be
-    /// as likely to be any byte, whatever the row is: see [`Query::dither`](super::Query::dither).
+    /// as likely to be any byte, whatever the row is: see [`Query::dithers`](super::Query::dithers).
     #[inline(always)]
     pub fn allowed(&self, choice: usize, bin: u8, dither: u8) -> u8 {
         ((self.allowed[choice][usize::from(bin) % BINS] + u16::from(dither)) / 256) as u8

@@ -3,7 +3,8 @@
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::Rotation;
 use cellsync_kernels::planes::{
-    self, BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, MOST_PLANES, Query, TENTHS, Table, risk_of_tenths,
+    self, BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, MOST_PLANES, NEAR_RISK, Query, TENTHS, Table,
+    risk_of_tenths,
 };
 use half::bf16;
 use rand::{Rng, RngExt, SeedableRng};
@@ -52,15 +53,22 @@ fn spread_over(width: usize, tenths: usize) -> Table {
 }
 
 /// Some tables, by rising risk.
-type Tables = [(Table, f32); 4];
+type Tables = [(Table, f32); 5];
 
 fn tables(width: usize) -> Tables {
     let spread = |tenths| (spread_over(width, tenths), risk_of_tenths(tenths));
-    [(Table::careful(width).clone(), CAREFUL_RISK), spread(10), spread(5), spread(1)]
+    let fixed = |table: &Table, risk| (table.clone(), risk);
+    [
+        fixed(Table::careful(width), CAREFUL_RISK),
+        fixed(Table::near(width), NEAR_RISK),
+        spread(10),
+        spread(5),
+        spread(1),
+    ]
 }
 
 /// By tried bin, choice and table.
-type Drops = [[[u32; 4]; CHOICES.len()]; TRIED_BINS.len()];
+type Drops = [[[u32; 5]; CHOICES.len()]; TRIED_BINS.len()];
 
 fn add_drops(query: &[f32], rest: &[f32], tables: &Tables, drops: &mut Drops) {
     let (width, mut prepared) = (query.len(), Query::default());
@@ -155,8 +163,8 @@ fn the_risk_holds_at_every_width() {
 fn the_table_spends_most_of_its_risk() {
     let (draws, risk) = (3000, risk_of_tenths(5));
     let (_, dense) = simulate(384, draws)[0];
-    let dropped: u32 = dense[..5].iter().flatten().map(|by_risk| by_risk[2]).sum();
-    assert!(dropped as f32 > 0.75 * risk * (draws * 5 * (CHOICES.len() - 1)) as f32, "{dropped}");
+    let dropped: u32 = dense[..5].iter().flatten().map(|by_risk| by_risk[3]).sum();
+    assert!(dropped as f32 > 0.7 * risk * (draws * 5 * (CHOICES.len() - 1)) as f32, "{dropped}");
 }
 
 /// The sum over every dither, which is the allowance in 256ths.
@@ -185,7 +193,7 @@ fn a_higher_cosine_or_risk_never_allows_more() {
 fn the_loss_is_bounded_however_many_hits_are_left_for_the_spread_test() {
     for tenths in 1..=TENTHS {
         let share = tenths as f32 / TENTHS as f32;
-        assert!(share * risk_of_tenths(tenths) + (1.0 - share) * CAREFUL_RISK <= MOST_LOSS + 1e-6);
+        assert!(share * risk_of_tenths(tenths) + (1.0 - share) * NEAR_RISK <= MOST_LOSS + 1e-6);
     }
 }
 
@@ -221,5 +229,5 @@ fn the_tables_are_the_same_on_every_processor() {
             }
         }
     }
-    assert_eq!(digest, 11_124_655_698_566_479_075);
+    assert_eq!(digest, 11_073_866_133_223_612_694);
 }

@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Magnitudes, Planes};
+use super::Planes;
 use crate::leaves::Leaf;
-use crate::records::Records;
 
 /// Planes are derived again when searches have to scan one byte of their leaves in this many.
 const LAGGING_ONE_IN: usize = 32;
@@ -33,7 +32,6 @@ pub(crate) enum Change {
 #[derive(Clone, Debug)]
 pub(crate) struct Cover {
     pub planes: Arc<Planes>,
-    pub magnitudes: Option<Arc<Magnitudes>>,
     /// One for each of the planes' leaves.
     changes: Vec<Change>,
     is_due: bool,
@@ -42,14 +40,7 @@ pub(crate) struct Cover {
 impl Cover {
     pub fn new(planes: Planes) -> Cover {
         let changes = vec![Change::Nothing; planes.leaves.len()];
-        Cover { planes: Arc::new(planes), magnitudes: None, changes, is_due: false }
-    }
-
-    /// Adds the magnitudes, taking what it can from the branch's `former` cover.
-    pub fn refined(self, leaves: &[Leaf], records: &Records, former: Option<&Cover>) -> Cover {
-        let former = former.and_then(|it| Some((&*it.planes, it.magnitudes.as_deref()?)));
-        let magnitudes = Magnitudes::derive(&self.planes, leaves, records, former);
-        Cover { magnitudes: Some(magnitudes.into()), ..self }
+        Cover { planes: Arc::new(planes), changes, is_due: false }
     }
 
     /// Whether the planes of these `leaves` are worth deriving, for the first time or again.

@@ -1,8 +1,8 @@
 //! Searching the branches that have planes: which lines to test in each round, and at what risk.
 //!
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
-//! the chance of its round's table. Only the far rounds' may be other than careful. They share one budget,
-//! which is spread by the hits that were known before any part's far rounds. Nothing else here bears on recall.
+//! the chance of its round's table. The far rounds share one budget with the near ones, and spread it by the
+//! hits that were known before any part's far rounds. Nothing else here bears on recall.
 
 use std::borrow::Cow;
 use std::mem::replace;
@@ -22,14 +22,19 @@ use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
 /// limit.
-const NEAREST_LEAVES: [usize; 4] = [1, 8, 48, 256];
+const NEAREST_LEAVES: [usize; 5] = [1, 8, 32, 96, 256];
 
 /// The far rounds then take whole branches, the nearest first, in the order of memory. After each, so many
 /// eighths of the branches have been taken. Only a search that isn't cheap has more than one.
 const FAR_EIGHTHS: [usize; 2] = [2, 8];
 
-/// The far rounds are one, and careful too, if that is expected to read no more than this.
+/// The far rounds are one, and careful, if that is expected to read no more than this.
 const CHEAP_BYTES: f32 = 4e6;
+
+/// So many of the near rounds are careful, since they are short and have most hits. So are all in an index
+/// of few leaves.
+const CAREFUL_ROUNDS: usize = 2;
+const FEW_LEAVES: usize = 1024;
 
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
 /// Fewer are read by row, which is sure to be in memory.
@@ -147,6 +152,12 @@ impl<'a> Sieve<'a> {
         let (round, mut untestable) = (self.rounds, Vec::new());
         self.rounds += 1;
         let Some(far_round) = round.checked_sub(NEAREST_LEAVES.len()) else {
+            if scope.part.rule.spreads_risk()
+                && self.leaf_count() > FEW_LEAVES
+                && round >= CAREFUL_ROUNDS
+            {
+                table = Cow::Borrowed(Table::near(scope.query.width()));
+            }
             let lines = self.take_nearest(round, limit);
             return Plan { lines, sifting: Sifting { table, limit }, untestable };
         };

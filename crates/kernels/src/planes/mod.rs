@@ -33,8 +33,8 @@ pub use self::products::{Products, products};
 pub use self::query::Query;
 pub use self::roster::{Marked, Roster};
 pub use self::table::{
-    BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, TENTHS, Table, bin, dithered_bin, length_per_scale,
-    risk_of_tenths,
+    BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, NEAR_RISK, TENTHS, Table, bin, dithered_bin,
+    length_per_scale, risk_of_tenths,
 };
 
 /// Rows in a [`Line`].

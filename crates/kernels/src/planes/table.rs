@@ -18,7 +18,10 @@ pub const CHOICES: [u8; LANES] =
 /// The most chance, over the rotation, that [`Table::careful`] drops a row at the least cosine.
 pub const CAREFUL_RISK: f32 = 0.002;
 
-/// The most that one round of [`Table::spread`] and any careful ones before it lose, as a share of the hits.
+/// The same for [`Table::near`]. What it leaves of [`MOST_LOSS`] is spread.
+pub const NEAR_RISK: f32 = 0.008;
+
+/// The most that [`Table::spread`] and any other tables before it lose, as a share of the hits.
 pub const MOST_LOSS: f32 = 0.015;
 
 /// No hit runs a greater risk, since near-copies of one query all lose it together.
@@ -55,7 +58,7 @@ pub fn length_per_scale(width: usize) -> f32 {
 
 /// The risk that each hit may run if up to so many `tenths` of them are yet to be tested.
 pub fn risk_of_tenths(tenths: usize) -> f32 {
-    (CAREFUL_RISK + (MOST_LOSS - CAREFUL_RISK) * TENTHS as f32 / tenths as f32).min(MOST_RISK)
+    (NEAR_RISK + (MOST_LOSS - NEAR_RISK) * TENTHS as f32 / tenths as f32).min(MOST_RISK)
 }
 
 /// For each of the [`CHOICES`], what an unrelated row is expected to cost as a survivor, in cache lines.
@@ -75,6 +78,7 @@ pub struct Table {
 /// What the tables of one width are made from.
 struct Makings {
     careful: Table,
+    near: Table,
     /// By [`risk_of_tenths`], from one tenth up.
     spread: Vec<Allowances>,
     /// For each of the [`CHOICES`], [`at_most_heads`].
@@ -87,11 +91,11 @@ impl Makings {
         static ALL: [OnceLock<Box<Makings>>; 64] = [const { OnceLock::new() }; 64];
         assert!(width.is_multiple_of(64) && (64..=4096).contains(&width));
         ALL[width / 64 - 1].get_or_init(|| {
-            let mut spread =
-                allowances(width, (1..=TENTHS).map(risk_of_tenths).chain([CAREFUL_RISK]));
-            let heads = CHOICES.map(|planes| at_most_heads(planes.into()));
-            let careful = Table::priced(spread.pop().expect("it is the last risk").into(), &heads);
-            Box::new(Makings { careful, spread, heads })
+            let risks =
+                [CAREFUL_RISK, NEAR_RISK].into_iter().chain((1..=TENTHS).map(risk_of_tenths));
+            let (mut all, heads) = (allowances(width, risks), CHOICES.map(at_most_heads));
+            let [careful, near] = [0, 1].map(|at| Table::priced(all[at].into(), &heads));
+            Box::new(Makings { careful, near, spread: all.split_off(2), heads })
         })
     }
 }
@@ -100,6 +104,11 @@ impl Table {
     /// The table of [`CAREFUL_RISK`] for `width`, a multiple of 64 up to 4,096.
     pub fn careful(width: usize) -> &'static Table {
         &Makings::of(width).careful
+    }
+
+    /// That of [`NEAR_RISK`], for the rows that are tested before the hits are well known.
+    pub fn near(width: usize) -> &'static Table {
+        &Makings::of(width).near
     }
 
     /// A table that loses at most [`MOST_LOSS`], however many of the hits are yet to be tested.
@@ -188,11 +197,13 @@ fn plan<S: Simd>(s: S, table: &Table, bins: &[u8; GROUPS], dither: u8, test: &mu
 }
 
 /// For each count up to one more than the `tosses`, the chance of at most as many heads.
-fn at_most_heads(tosses: usize) -> Vec<f32> {
+fn at_most_heads(tosses: u8) -> Vec<f32> {
+    let tosses = usize::from(tosses);
     let (mut exactly, mut sum) = (libm::exp2(-(tosses as f64)), 0.0);
     Vec::from_iter((0..=tosses + 1).map(|heads| {
         sum += exactly;
         exactly *= tosses.saturating_sub(heads) as f64 / (heads + 1) as f64;
-        sum as f32
+        // Multiplying by a subnormal float takes x86 a hundred times as long.
+        sum.max(1e-12) as f32
     }))
 }

@@ -1,3 +1,0 @@
-//! Memory for planes.
-
-pub(super) use crate::lines::Lines;

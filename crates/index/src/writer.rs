@@ -111,6 +111,11 @@ impl Index {
         self.give_up_refused_files();
         self.read_again();
         // Changes may follow each other with no upkeep between, as in a first download.
+        if !self.last.records.sketches.is_empty()
+            && self.sketching_step() == Some(sketching::Step::Drop)
+        {
+            self.sketch(sketching::Step::Drop);
+        }
         if self.lacks_planes() {
             self.derive_planes();
         }
@@ -188,13 +193,14 @@ impl Index {
     }
 
     fn lacks_planes(&self) -> bool {
-        self.may_derive() && self.last.search_index.lacks_planes(&*self.disk)
+        self.may_derive() && self.last.search_index.lacks_planes(&self.last.records, &*self.disk)
     }
 
     fn sketching_step(&self) -> Option<sketching::Step> {
         let Snapshot { records, search_index, .. } = &self.last;
         // Work on the leaves reads all the codes, and wants the memory for them.
-        let is_settled = || !self.maintenance.has_work(search_index, records, || self.has_room_for_rebuild());
+        let is_settled =
+            || !self.maintenance.has_work(search_index, records, || self.has_room_for_rebuild());
         let step = sketching::next_step(records, &self.store, &*self.disk, is_settled);
         step.filter(|&step| step == sketching::Step::Drop || self.may_derive())
     }
@@ -276,7 +282,12 @@ impl Index {
         // A repair that leaves damage would otherwise take turns with the checks for ever.
         self.has_unchecked_blobs |= !matches!(
             task,
-            Task::Repair | Task::DerivePlanes | Task::Sketch | Task::Warm | Task::ReviewCache | Task::TidyCache
+            Task::Repair
+                | Task::DerivePlanes
+                | Task::Sketch
+                | Task::Warm
+                | Task::ReviewCache
+                | Task::TidyCache
         );
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, .. } = &mut change;

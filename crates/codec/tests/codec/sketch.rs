@@ -73,7 +73,8 @@ fn each_plane_nearly_halves_the_error_and_a_code_that_has_no_more_is_exact() {
 #[test]
 fn a_malformed_code_gets_no_sketch_and_a_blank_sketch_no_estimate() {
     let region = Region::of(Metric::Cosine, &nested(&[0.0; 128], &[(5, 1.0)], &mut seeded(1)));
-    let (sketch, scorer) = (&mut vec![0; Sketcher::sketch_bytes(&region.space, 4)], &mut Scorer::default());
+    let (sketch, scorer) =
+        (&mut vec![0; Sketcher::sketch_bytes(&region.space, 4)], &mut Scorer::default());
     assert!(Sketcher::new(&region.space, 4).write(&region.codes[0][1..], sketch).is_err());
     scorer.set_query(&region.anchors, &region.points[0]);
     assert!(scorer.estimate(&region.anchors, sketch).is_none());

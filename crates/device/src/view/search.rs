@@ -49,7 +49,10 @@ impl View {
         rounds.pin(|hit| {
             regions.iter().any(|region| match region.name == hit.region {
                 // The key table is on the disk, and a region that holds captures seldom has any.
-                true => region.records.as_ref().is_some_and(|it| it.may_have_ids_of(device) && it.contains(Key::of(&hit.id))),
+                true => region
+                    .records
+                    .as_ref()
+                    .is_some_and(|it| it.may_have_ids_of(device) && it.contains(Key::of(&hit.id))),
                 false => !matches!(region.find(&hit.id), Ok(None)),
             })
         });

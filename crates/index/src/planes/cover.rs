@@ -12,8 +12,8 @@ use crate::leaves::Leaf;
 /// Planes are derived again when searches have to scan one byte of their leaves in this many.
 const LAGGING_ONE_IN: usize = 32;
 
-/// Or when they have to scan one of their leaves in this many, and more than a few. However short a list
-/// is, opening and checking it takes as long as testing two thousand rows by their planes.
+/// They are *worn* when searches have to scan one of their leaves in this many, and more than a few. However
+/// short a list is, opening and checking it takes as long as testing two thousand rows by their planes.
 const LAGGING_LEAVES_ONE_IN: usize = 16;
 const FEW_LEAVES: usize = 8;
 
@@ -35,12 +35,13 @@ pub(crate) struct Cover {
     /// One for each of the planes' leaves.
     changes: Vec<Change>,
     is_due: bool,
+    pub is_worn: bool,
 }
 
 impl Cover {
     pub fn new(planes: Planes) -> Cover {
         let changes = vec![Change::Nothing; planes.leaves.len()];
-        Cover { planes: Arc::new(planes), changes, is_due: false }
+        Cover { planes: Arc::new(planes), changes, is_due: false, is_worn: false }
     }
 
     /// Whether the planes of these `leaves` are worth deriving, for the first time or again.
@@ -74,8 +75,8 @@ impl Cover {
         let lacking = Vec::from_iter(leaves.iter().zip(self.places(leaves)).map(lacking));
         let lagging = lacking.iter().filter(|&&bytes| bytes > 0).count();
         let is_mostly_gone = 2 * self.places(leaves).flatten().count() < self.changes.len();
+        self.is_worn = lagging > FEW_LEAVES.max(leaves.len() / LAGGING_LEAVES_ONE_IN);
         self.is_due = is_mostly_gone
-            || lagging > FEW_LEAVES.max(leaves.len() / LAGGING_LEAVES_ONE_IN)
             || lacking.iter().sum::<usize>() > SLIGHT_BYTES.max(bytes_of(leaves) / LAGGING_ONE_IN);
     }
 

@@ -153,16 +153,18 @@ impl Records {
         let mut block = Block::new(live, stride);
         let live = Vec::from_iter(set_bits(live.iter().copied()).map(|at| rows.start + at));
         let (bytes, piece) = (bytemuck::cast_slice_mut(&mut block.memory), STRIPE_ROWS as usize);
-        bytes.par_chunks_mut(piece * stride).zip(live.par_chunks(piece)).for_each(|(bytes, rows)| {
-            let mut sketcher = Sketcher::new(self.anchors.space(), planes);
-            for (sketch, &row) in bytes.chunks_mut(stride).zip(rows) {
-                match self.sketches.get(row) {
-                    Some(former) => sketch.copy_from_slice(former),
-                    // A blank sketch leaves its row to be scored in full.
-                    None => _ = sketcher.write(self.code(row).unwrap_or_default(), sketch),
+        bytes.par_chunks_mut(piece * stride).zip(live.par_chunks(piece)).for_each(
+            |(bytes, rows)| {
+                let mut sketcher = Sketcher::new(self.anchors.space(), planes);
+                for (sketch, &row) in bytes.chunks_mut(stride).zip(rows) {
+                    match self.sketches.get(row) {
+                        Some(former) => sketch.copy_from_slice(former),
+                        // A blank sketch leaves its row to be scored in full.
+                        None => _ = sketcher.write(self.code(row).unwrap_or_default(), sketch),
+                    }
                 }
-            }
-        });
+            },
+        );
         block
     }
 }

@@ -52,7 +52,8 @@ impl MatchTask<'_> {
         }
         share.set_query(self.scoring.parts, self.scoring.point);
         let scorer = &mut share.scorers[self.part as usize];
-        let (screen, sketches) = (Screen::new(scorer, part.records.anchors()), &part.records.sketches);
+        let (screen, sketches) =
+            (Screen::new(scorer, part.records.anchors()), &part.records.sketches);
         let screen = screen.filter(|screen| !is_sketched || screen.reads_sketches(sketches.planes));
         let Some(mut screen) = screen else {
             self.score(share, matches);
@@ -60,11 +61,13 @@ impl MatchTask<'_> {
         };
         for batch in matches.chunks_mut(SCREENED_ROWS) {
             if is_sketched {
-                let heads = places(batch, |row| sketches.prefetch_place(row), |row| sketches.get(row));
+                let heads =
+                    places(batch, |row| sketches.prefetch_place(row), |row| sketches.get(row));
                 share.bytes += set_bounds(&mut screen, Screen::bound_by_sketch, &heads, batch);
                 continue;
             }
-            let codes = places(batch, |row| part.records.prefetch_place(row), |row| part.records.code(row));
+            let codes =
+                places(batch, |row| part.records.prefetch_place(row), |row| part.records.code(row));
             share.bytes += part.watch(&mut share.paging, batch.len(), |is_paging| {
                 if is_paging {
                     fetch_all(codes.iter().copied(), 0);

@@ -29,8 +29,8 @@ const AFFORDABLE_MATCHES: f32 = 50_000.0;
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
 const FEW_MATCHES: usize = 1500;
 
-/// If no more than one row in this many matches, even an easy query scans as much as the matches' codes take.
-const SPARSE_ONE_IN: usize = 64;
+/// If no more than one row in this many matches, measuring the leaves takes as long as the matches' codes do.
+const SPARSE_ONE_IN: usize = 128;
 
 /// Whether a filter has so few `matches` in some `parts` that their leaves aren't worth measuring.
 pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {

@@ -38,6 +38,12 @@ const ROWS_PER_HIT: f32 = 2500.0;
 /// About how many of the hits stand for them all in [`Reranker::risk`].
 const SAMPLED_HITS: usize = 16;
 
+/// A margin is chosen from about this many candidates.
+const SAMPLED_CANDIDATES: usize = 512;
+
+/// Any more are not scored early to find the finalists, as a lower limit will probably spare most of them.
+const EARLY_CANDIDATES: usize = 1024;
+
 /// A row that a scan reported.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Candidate {
@@ -135,8 +141,12 @@ impl Reranker {
         most_risk: f32,
         workers: &mut Workers,
     ) {
-        let reach = |it: &Reranker| (it.margin(most_risk), f32::INFINITY);
         self.enqueue(candidates, f32::INFINITY);
+        self.score_fair_chances(parts, most_risk, workers);
+    }
+
+    fn score_fair_chances(&mut self, parts: &[Part<'_>], most_risk: f32, workers: &mut Workers) {
+        let reach = |it: &Reranker| (it.margin(most_risk), f32::INFINITY);
         self.score_in_batches(parts, 10 * self.k, reach, workers);
     }
 
@@ -176,12 +186,16 @@ impl Reranker {
     fn margin(&self, most_risk: f32) -> f32 {
         let limit = self.limit();
         let (mut counts, mut errors) = ([0; MARGIN_STEPS], 0.0);
-        for one in &self.queue {
+        let stride = self.queue.len() / SAMPLED_CANDIDATES + 1;
+        let sample = self.queue.iter().step_by(stride);
+        let sampled = sample.len();
+        for one in sample {
             let step = (one.estimate - limit) / (MARGIN_STEP * one.error);
-            counts[(step as usize).min(MARGIN_STEPS - 1)] += 1;
+            counts[(step as usize).min(MARGIN_STEPS - 1)] += stride;
             errors += one.error;
         }
-        let (error, mut rows) = (errors / self.queue.len() as f32, self.scored + self.sketched + self.queue.len());
+        let error = errors / sampled as f32;
+        let mut rows = self.scored + self.sketched + sampled * stride;
         let margins = counts.iter().enumerate().rev().map_while(|(step, count)| {
             rows -= count;
             let affordable = most_risk.min(rows as f32 / (ROWS_PER_HIT * self.k as f32));
@@ -224,7 +238,18 @@ impl Reranker {
     }
 
     /// Has the disk load the codes of the likely finalists so far, while the search goes on.
-    pub fn expect_finalists(&self, parts: &[Part<'_>], workers: &Workers) {
+    pub fn expect_finalists(
+        &mut self,
+        parts: &[Part<'_>],
+        candidates: &[Candidate],
+        most_risk: f32,
+        workers: &mut Workers,
+    ) {
+        self.enqueue(candidates, f32::INFINITY);
+        if self.queue.len() <= EARLY_CANDIDATES {
+            self.score_fair_chances(parts, most_risk, workers);
+        }
+        self.queue.clear();
         let likely = self.finalists.iter().filter(|one| one.likely_from <= self.limit());
         let scoring = Scoring { parts, point: &self.point, limit: 0.0, uses_sketches: false };
         workers.delegate(scoring.fetcher(&Vec::from_iter(likely.map(|one| one.wanted))));

@@ -162,18 +162,33 @@ impl Share {
             if is_sketch {
                 *sketched += 1;
                 match scorer.estimate(anchors, code) {
-                    Some(Estimate { distance, error }) if distance - SKETCH_MARGIN * error <= at_most => {
+                    Some(Estimate { distance, error })
+                        if distance - SKETCH_MARGIN * error <= at_most =>
+                    {
                         let margin = SKETCH_MARGIN * error;
                         if distance - margin <= limit {
-                            let wanted = Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };
+                            let wanted =
+                                Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };
                             let likely_from = distance - LIKELY_ERRORS * error;
-finalists.push(Finalist { wanted, bound: distance - margin, likely_from });
+                            finalists.push(Finalist {
+                                wanted,
+                                bound: distance - margin,
+                                likely_from,
+                            });
                         }
                         let distance = distance + margin;
-                        scored.extend((distance <= limit).then_some(Scored { distance, part, row }));
+                        scored.extend((distance <= limit).then_some(Scored {
+                            distance,
+                            part,
+                            row,
+                        }));
                     }
                     // Its anchor may be damaged, which scoring it in full will show.
-                    _ => finalists.push(Finalist { wanted: *one, bound: f32::MIN, likely_from: f32::MIN }),
+                    _ => finalists.push(Finalist {
+                        wanted: *one,
+                        bound: f32::MIN,
+                        likely_from: f32::MIN,
+                    }),
                 }
                 continue;
             }

@@ -22,7 +22,7 @@ use crate::records::Row;
 const MOST_HITS_KNOWN: usize = 1024;
 
 /// These rounds are of the nearest leaves. Their finalists' codes can load during the long round that follows.
-const NEAR_ROUNDS: usize = 4;
+const NEAR_ROUNDS: usize = 5;
 
 /// How many candidates' memory a searcher keeps from one search to the next.
 const KEPT_CANDIDATES: usize = 1 << 14;
@@ -111,8 +111,7 @@ impl Searcher {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
             if is_sketched && rounds == NEAR_ROUNDS {
-                reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
-                reranker.expect_finalists(parts, &workers);
+                reranker.expect_finalists(parts, &harvest.candidates, most_risk, &mut workers);
             }
             rounds += 1;
             if harvest.scanned >= MOST_HITS_KNOWN {
@@ -184,7 +183,8 @@ impl Searcher {
 
     /// The work of a search that scanned no leaves.
     fn scoring_work(&self) -> Work {
-        let [rescored, sketched] = [self.reranker.scored, self.reranker.sketched].map(|it| it as u32);
+        let [rescored, sketched] =
+            [self.reranker.scored, self.reranker.sketched].map(|it| it as u32);
         let mut work = Work { rescored, sketched, ..Work::default() };
         work.bytes[Stage::Rerank as usize] = self.reranker.bytes;
         work

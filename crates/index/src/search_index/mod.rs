@@ -5,7 +5,7 @@ mod maintenance;
 mod planes;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cellsync_codec::Space;
 use serde::de::DeserializeOwned;
@@ -15,7 +15,7 @@ pub(crate) use self::maintenance::Maintenance;
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::leaves::{Assignment, Totals, Tree};
-use crate::planes::Centres;
+use crate::planes::{Centres, Planes};
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
 
@@ -71,6 +71,8 @@ pub(crate) struct SearchIndex {
     generation: u64,
     /// What the last planes were centred on.
     centres: Option<Arc<Centres>>,
+    /// Planes that have been derived again, which an older snapshot may still keep in memory.
+    replaced: Vec<Weak<Planes>>,
 }
 
 /// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
@@ -92,7 +94,14 @@ impl SearchIndex {
             }
             None => (Tree::clear(space, store), Drift::default(), None),
         };
-        let mut index = SearchIndex { tree, drift, calibration, generation: 0, centres: None };
+        let mut index = SearchIndex {
+            tree,
+            drift,
+            calibration,
+            generation: 0,
+            centres: None,
+            replaced: Vec::new(),
+        };
         index.tree.has_gaps |= index.tree.totals.rows < records.count();
         if index.tree.has_gaps || saved.is_some_and(|(totals, _)| totals != index.tree.totals) {
             index.finish(records, store)?;

@@ -33,13 +33,13 @@ fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
 
 impl SearchIndex {
     /// Whether [`SearchIndex::derive_planes`] has anything to do.
-    pub fn lacks_planes(&self, disk: &dyn Disk) -> bool {
-        !self.branches_due(disk).is_empty()
+    pub fn lacks_planes(&self, records: &Records, disk: &dyn Disk) -> bool {
+        !self.branches_due(records, disk).is_empty()
     }
 
     /// Derives the planes of a few branches, or notes their damage. Returns whether any had none before.
     pub fn derive_planes(&mut self, records: &Records, disk: &dyn Disk) -> bool {
-        let (mut due, mut rows) = (self.branches_due(disk), 0);
+        let (mut due, mut rows) = (self.branches_due(records, disk), 0);
         due.retain(|&at| {
             let has_room = rows < STEP_ROWS;
             rows += self.rows_of(&self.tree.branches[at]);
@@ -52,6 +52,9 @@ impl SearchIndex {
             Planes::derive(&branch.leaves, centres.of(branch), records).map(Cover::new)
         };
         let derived: Vec<_> = due.par_iter().map(|&at| derive(&branches[at])).collect();
+        self.replaced.retain(|planes| planes.strong_count() > 0);
+        let former = due.iter().filter_map(|&at| branches[at].cover.as_ref());
+        self.replaced.extend(former.map(|cover| Arc::downgrade(&cover.planes)));
         for (at, cover) in due.into_iter().zip(derived) {
             let is_intact = cover.is_some();
             self.tree.cover(at, cover);
@@ -62,8 +65,8 @@ impl SearchIndex {
         has_grown
     }
 
-    /// The positions of the branches whose planes are missing or far behind.
-    fn branches_due(&self, disk: &dyn Disk) -> Vec<usize> {
+    /// The positions of the branches whose planes are missing or far behind, or else of one whose planes are worn.
+    fn branches_due(&self, records: &Records, disk: &dyn Disk) -> Vec<usize> {
         let branches = &self.tree.branches;
         if self.tree.totals.rows < LEAST_ROWS {
             return Vec::new();
@@ -74,6 +77,15 @@ impl SearchIndex {
         let rows = bare.map(|it| self.rows_of(it)).sum();
         if rows > 0 && !has_room_for(rows, self.tree.width(), disk) {
             due.retain(|&at| branches[at].cover.is_some());
+        }
+        // Searches use the version before a download until it ends, so planes could come to take twice their memory.
+        let are_doubled = self.replaced.iter().any(|planes| planes.strong_count() > 0);
+        if are_doubled && !records.are_codes_in_memory() {
+            due.retain(|&at| branches[at].cover.is_none());
+        }
+        if due.is_empty() && !are_doubled {
+            let is_worn = |branch: &Arc<Branch>| branch.cover.as_ref().is_some_and(|it| it.is_worn);
+            due.extend(branches.iter().position(is_worn));
         }
         due
     }

@@ -101,8 +101,10 @@ fn a_search_by_sketches_reads_few_codes_but_its_hits() {
     let (mut index, _) = settled(&space, &points(&space, 0.5, 5000, 1));
     index.sketch(Step::Begin(4));
     let (snapshot, queries) = (index.snapshot(), points(&space, 0.5, 50, 2));
-    let work = queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
-    let (read, sketched) = work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
+    let work =
+        queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
+    let (read, sketched) =
+        work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
     assert!(3 * read < sketched && read < 50 * 35, "{read} codes after {sketched} sketches");
 }
 
@@ -127,7 +129,9 @@ fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_tho
         index.sketch(Step::Extend);
     }
     let records = index.snapshot().records;
-    assert!((0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row)));
+    assert!(
+        (0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row))
+    );
     // This disk's memory has room for every code.
     settle(&mut index);
     assert!(index.snapshot().records.sketches.is_empty());
@@ -159,7 +163,9 @@ fn damaged_codes_get_no_sketches_and_are_noted_even_if_they_have_them() {
             index.sketch(Step::Begin(4));
         }
         let files = disk.files().into_iter();
-        for (path, size) in files.filter(|(path, _)| path.extension().is_some_and(|it| it == "records")) {
+        for (path, size) in
+            files.filter(|(path, _)| path.extension().is_some_and(|it| it == "records"))
+        {
             (0..8 * size).step_by(499).for_each(|bit| disk.flip_mapped_bit(&path, bit).unwrap());
         }
         if is_sketched {
@@ -181,4 +187,26 @@ fn sketches_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
     assert_eq!(planes, [None, Some(2), Some(3), Some(4), None]);
     let kept = [820, 1000, 1400, 1600].map(|cap| under(cap, 305 + 414).keeps(bytes(4)));
     assert_eq!(kept, [false, true, true, false]);
+}
+
+#[test]
+fn worn_planes_are_derived_again_but_not_while_a_snapshot_keeps_the_ones_before() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 21_060, 1);
+    let (mut index, _) = settled(&space, &points[..21_000]);
+    let lagging = |index: &Index| {
+        let snapshot = index.snapshot();
+        let branches = snapshot.search_index.part(&snapshot.records).branches;
+        branches.iter().filter(|branch| branch.cover.as_ref().unwrap().is_worn).count()
+    };
+    let searched = index.snapshot();
+    for (numbers, left) in [(21_000..21_020, 0), (21_020..21_040, 1)] {
+        add(&mut index, &points, numbers);
+        assert_eq!(lagging(&index), 1);
+        settle(&mut index);
+        assert_eq!(lagging(&index), left);
+    }
+    drop(searched);
+    settle(&mut index);
+    assert_eq!(lagging(&index), 0);
 }

@@ -88,7 +88,8 @@ impl ShardChecks {
         if self.bytes.len() < COPIED_FROM_BYTES || of_whole == Trust::NONE {
             return None;
         }
-        let mut fields = Vec::from_iter(fields.iter().chain(&[""]).map(|it| xxh3_64(it.as_bytes())));
+        let mut fields =
+            Vec::from_iter(fields.iter().chain(&[""]).map(|it| xxh3_64(it.as_bytes())));
         let former = self.copy.try_lock()?.clone();
         if let Some(former) = &former {
             fields.retain(|field| !former.fields.contains(field));

@@ -1,5 +1,7 @@
 # Full codes under a memory cap
 
+[Sketches](sketches.md) have since replaced the second bit.
+
 ## The problem
 With bit planes a search no longer reads every one-bit code, and the planes take 260 MB of heap. The full codes of 2M real texts take 815 MB, so they don't fit under a cap of 1 GB.
 A page from the disk costs its thread 9 µs to ask for, and the disk about 12 µs to serve. So 200 pages take as long as the whole target of 2.5 ms.

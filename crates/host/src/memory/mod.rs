@@ -62,6 +62,7 @@ struct State {
     failing_reads: u32,
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
+    cache_bytes: u64,
     is_read_only: bool,
     names_need_room: bool,
     most_names: usize,
@@ -157,6 +158,7 @@ impl MemoryDisk {
             failing_reads: 0,
             locks: BTreeSet::new(),
             capacity: None,
+            cache_bytes: u64::MAX,
             is_read_only: false,
             names_need_room: false,
             most_names: usize::MAX,
@@ -201,6 +203,11 @@ impl MemoryDisk {
     /// Limits the total size of the files, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Sets what [`Disk::cache_bytes`] says. Nothing is ever evicted.
+    pub fn set_cache_bytes(&self, bytes: u64) {
+        self.0.lock().cache_bytes = bytes;
     }
 
     /// Refuses every change and every sync, as ext4 does once it has met an error, or stops that.
@@ -336,6 +343,10 @@ impl Disk for MemoryDisk {
 
     fn free_bytes(&self, _dir: &Path) -> io::Result<u64> {
         Ok(self.running()?.free_bytes())
+    }
+
+    fn cache_bytes(&self) -> u64 {
+        self.0.lock().cache_bytes
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Lock> {

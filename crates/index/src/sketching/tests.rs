@@ -112,7 +112,8 @@ fn a_search_by_sketches_reads_few_codes_but_its_hits() {
 fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_those_catch_up() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 34_000, 1);
-    let (mut index, _) = settled(&space, &points[..3000]);
+    let (mut index, disk) = settled(&space, &points[..3000]);
+    disk.set_cache_bytes(160 * MB);
     index.sketch(Step::Begin(4));
     add(&mut index, &points, 3000..points.len());
     let mut change = index.begin();
@@ -132,9 +133,26 @@ fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_tho
     assert!(
         (0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row))
     );
-    // This disk's memory has room for every code.
-    settle(&mut index);
-    assert!(index.snapshot().records.sketches.is_empty());
+}
+
+#[test]
+fn a_change_drops_the_sketches_if_memory_is_short_and_upkeep_does_if_the_codes_fit() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 1000, 1);
+    let (mut index, disk) = settled(&space, &points);
+    let is_sketched = |index: &Index| !index.snapshot().records.sketches.is_empty();
+    for (cache, are_kept) in [(160 * MB, true), (100 * MB, false)] {
+        index.sketch(Step::Begin(4));
+        disk.set_cache_bytes(cache);
+        add(&mut index, &points, 0..1);
+        assert_eq!(is_sketched(&index), are_kept);
+    }
+    for (cache, are_kept) in [(160 * MB, true), (1000 * MB, false)] {
+        index.sketch(Step::Begin(4));
+        disk.set_cache_bytes(cache);
+        settle(&mut index);
+        assert_eq!(is_sketched(&index), are_kept);
+    }
 }
 
 /// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.
@@ -197,7 +215,7 @@ fn worn_planes_are_derived_again_but_not_while_a_snapshot_keeps_the_ones_before(
     let lagging = |index: &Index| {
         let snapshot = index.snapshot();
         let branches = snapshot.search_index.part(&snapshot.records).branches;
-        branches.iter().filter(|branch| branch.cover.as_ref().unwrap().is_worn).count()
+        branches.iter().filter(|branch| branch.cover.as_ref().is_some_and(|it| it.is_worn)).count()
     };
     let searched = index.snapshot();
     for (numbers, left) in [(21_000..21_020, 0), (21_020..21_040, 1)] {

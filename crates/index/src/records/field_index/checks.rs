@@ -137,3 +137,46 @@ impl Records {
         copy.or_else(|| self.is_shard_intact(shard, fields).then(|| shard.clone()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use cellsync_codec::{Metric, Space};
+    use cellsync_host::MemoryDisk;
+    use serde_json::json;
+
+    use super::*;
+    use crate::{Filter, Index, Original};
+
+    #[test]
+    fn filters_read_checked_copies_of_a_large_shard_and_make_none_of_damaged_columns() {
+        let (disk, space) = (MemoryDisk::new(1), Space::new(2, Metric::L2, 1).unwrap());
+        let mut index = Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
+        let originals = Vec::from_iter((0..12_800_u32).map(|number| {
+            let serials =
+                [0, 1, 2, 3, 4, 5, 6, 7].map(|at| xxh3_64(&(8 * number + at).to_le_bytes()));
+            let serials = serials.map(|serial| format!("{serial:x}"));
+            let payload = json!({"a": number % 2, "b": number % 5, "c": number % 8, "d": serials});
+            let mut point = vec![0.0; space.width()];
+            space.project(&[number as f32, 1.0], &mut point).unwrap();
+            let (id, payload) = (number.to_string(), payload.to_string());
+            Original { id, payload, point, terms: Default::default() }
+        }));
+        let mut change = index.begin();
+        change.upsert_originals(&originals, &|_| None).unwrap();
+        let snapshot = change.commit(&[]).unwrap();
+        let count = |filter| Filter::try_from(filter).unwrap().select(&snapshot.records).at_most();
+        assert_eq!([count(json!({"a": 1})), count(json!({"b": 1}))], [6400, 2560]);
+
+        let is_of_filters = |path: &Path| path.extension().is_some_and(|it| it == "filters");
+        for (path, size) in disk.files().into_iter().filter(|(path, _)| is_of_filters(path)) {
+            assert!(size >= COPIED_FROM_BYTES as u64, "{size}");
+            (0..8 * size).step_by(4001).for_each(|bit| disk.flip_mapped_bit(&path, bit).unwrap());
+        }
+        assert_eq!(count(json!({"a": 1, "b": 1})), 1280);
+        assert!(!snapshot.is_damaged());
+        assert_eq!(count(json!({"c": 1})), 1600);
+        assert!(snapshot.is_damaged());
+    }
+}

@@ -157,18 +157,27 @@ fn a_change_drops_the_sketches_if_memory_is_short_and_upkeep_does_if_the_codes_f
 
 /// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.
 #[test]
-fn a_limit_that_sketches_put_too_low_loses_no_hit() {
-    let space = Space::new(DIM, Metric::L2, 1).unwrap();
-    let random = &mut ChaCha8Rng::seed_from_u64(1);
-    let sphere = Vec::from_iter((0..30_000).map(|_| {
-        let values: [f32; DIM] = [(); DIM].map(|()| random.sample(StandardNormal));
+fn a_search_whose_sketches_put_the_limit_too_low_is_made_again_without_them() {
+    let (space, random) =
+        (Space::new(DIM, Metric::L2, 1).unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
+    let project = |vector: &[f32]| {
+        let mut point = vec![0.0; DIM];
+        space.project(vector, &mut point).unwrap();
+        point
+    };
+    let equator = Vec::from_iter((0..60_000).map(|_| {
+        let mut values: [f32; DIM] = [(); DIM].map(|()| random.sample(StandardNormal));
+        values[0] = 0.0;
         let length = values.iter().map(|it| it * it).sum::<f32>().sqrt();
-        values.map(|value| value / length).to_vec()
+        project(&values.map(|value| value / length))
     }));
-    let (mut index, _) = settled(&space, &sphere);
-    let plain = answer(&index.snapshot(), &[0.0; DIM], None);
+    let (mut index, _) = settled(&space, &equator);
+    let pole = project(&std::array::from_fn::<_, DIM, _>(|at| if at == 0 { 10.0 } else { 0.0 }));
+    let plain = answer(&index.snapshot(), &pole, None);
     index.sketch(Step::Begin(2));
-    assert_eq!(answer(&index.snapshot(), &[0.0; DIM], None), plain);
+    let snapshot = index.snapshot();
+    assert_eq!(search(&[&snapshot], Query { point: &pole, k: 10, filter: None }).work.sketched, 0);
+    assert_eq!(answer(&snapshot, &pole, None), plain);
 }
 
 #[test]

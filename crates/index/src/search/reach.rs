@@ -154,6 +154,13 @@ impl<'a> Planed<'a> {
         prefetch_start(&self.planes.leaves[leaf..]);
     }
 
+    /// Starts loading what planning a line reads.
+    #[inline]
+    pub fn prefetch_line(&self, line: u32) {
+        prefetch(std::slice::from_ref(&self.planes.groups[line as usize]));
+        self.matches.iter().for_each(|matches| prefetch_start(&matches.lines[line as usize..]));
+    }
+
     /// Whether a leaf may have a hit that is yet to be tested.
     #[inline]
     pub fn is_left(&self, leaf: usize, limit: f32) -> bool {

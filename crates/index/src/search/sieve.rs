@@ -1,8 +1,8 @@
 //! Searching the branches that have planes: which lines to test in each round, and at what risk.
 //!
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
-//! the chance of its round's table. The far rounds share one budget with the near ones, and spread it by the
-//! hits that were known before any part's far rounds. Nothing else here bears on recall.
+//! the chance of its round's table. The far round shares one budget with the near ones. All parts have it
+//! before any of its rows are reranked, so it is one budget for them all. Nothing else here bears on recall.
 
 use std::borrow::Cow;
 use std::mem::replace;
@@ -21,14 +21,10 @@ use super::workers::Workers;
 use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
-/// limit.
+/// limit. Then the *far round* takes all the rest in the order of memory.
 const NEAREST_LEAVES: [usize; 5] = [1, 8, 32, 96, 256];
 
-/// The far rounds then take whole branches, the nearest first, in the order of memory. After each, so many
-/// eighths of the branches have been taken. Only a search that isn't cheap has more than one.
-const FAR_EIGHTHS: [usize; 2] = [2, 8];
-
-/// The far rounds are one, and careful, if that is expected to read no more than this.
+/// The far round is careful if that is expected to read no more than this.
 const CHEAP_BYTES: f32 = 4e6;
 
 /// So many of the near rounds are careful, since they are short and have most hits. So are all in an index
@@ -67,10 +63,6 @@ pub(super) struct Sieve<'a> {
     pub branches: Vec<Planed<'a>>,
     /// The nearest leaves, nearest first.
     nearest: Vec<LeafAt>,
-    /// The positions of the branches that no far round has taken, the nearest last.
-    far: Vec<usize>,
-    /// If the risk is spread, the [`rivals`] that the first far round had.
-    rivals: Option<[f32; TENTHS]>,
     /// How many rounds there have been.
     rounds: usize,
     /// About how many leaves it has taken.
@@ -79,7 +71,7 @@ pub(super) struct Sieve<'a> {
 
 /// What a round is to do.
 pub(super) struct Plan {
-    /// Those of a branch are together, and rise.
+    /// Rising.
     pub lines: Vec<Place>,
     pub sifting: Sifting,
     /// Leaves that it leaves to the block scan.
@@ -100,8 +92,9 @@ impl<'a> Sieve<'a> {
             });
             jobs.push((at, cover, query));
         }
-        let share_len = jobs.len().div_ceil(workers.shares()).max(1);
-        let mut shares = Vec::from_iter(jobs.chunks(share_len).map(|it| (it, vec![], vec![])));
+        let used = workers.shares().min(jobs.len());
+        let share = |at| &jobs[at * jobs.len() / used..(at + 1) * jobs.len() / used];
+        let mut shares = Vec::from_iter((0..used).map(|at| (share(at), vec![], vec![])));
         workers.run(&mut shares, |_, (jobs, branches, lacking)| {
             branches.extend(jobs.iter().map(|&(at, cover, query)| {
                 Planed::measure(scope, at, cover, (query, &queries[query]), lacking)
@@ -125,15 +118,10 @@ impl<'a> Sieve<'a> {
         });
         let nearest = each.kmerge_by(|a, b| a.0 < b.0).map(|(_, leaf)| leaf);
         self.nearest = nearest.take(NEAREST_LEAVES[NEAREST_LEAVES.len() - 1]).collect();
-        let middles = Vec::from_iter(self.branches.iter().map(|Planed { distances, .. }| {
-            distances.get(distances.len() / 4).map_or(f32::INFINITY, |middle| middle.0)
-        }));
-        self.far = Vec::from_iter(0..middles.len());
-        self.far.sort_by(|&a, &b| middles[b].total_cmp(&middles[a]));
     }
 
     pub fn is_done(&self) -> bool {
-        self.branches.is_empty() || self.far.is_empty()
+        self.branches.is_empty() || self.rounds > NEAREST_LEAVES.len()
     }
 
     /// What is left would cost about as much as the block scan of this many rows.
@@ -148,39 +136,30 @@ impl<'a> Sieve<'a> {
 
     /// Takes the next round's lines, given the `hits` so far and the `limit` that they set.
     pub fn plan(&mut self, scope: &Scope<'_>, hits: &[Scored], limit: f32) -> Plan {
-        let mut table = Cow::Borrowed(Table::careful(scope.query.width()));
-        let (round, mut untestable) = (self.rounds, Vec::new());
+        let (width, round) = (scope.query.width(), self.rounds);
+        let (mut table, spreads) =
+            (Cow::Borrowed(Table::careful(width)), scope.part.rule.spreads_risk());
         self.rounds += 1;
-        let Some(far_round) = round.checked_sub(NEAREST_LEAVES.len()) else {
-            if scope.part.rule.spreads_risk()
-                && self.leaf_count() > FEW_LEAVES
-                && round >= CAREFUL_ROUNDS
-            {
-                table = Cow::Borrowed(Table::near(scope.query.width()));
+        if round < NEAREST_LEAVES.len() {
+            if spreads && round >= CAREFUL_ROUNDS && self.leaf_count() > FEW_LEAVES {
+                table = Cow::Borrowed(Table::near(width));
             }
             let lines = self.take_nearest(round, limit);
-            return Plan { lines, sifting: Sifting { table, limit }, untestable };
-        };
-        let sample = (far_round == 0).then(|| self.sample_left(limit));
-        if let Some(sample) = &sample {
-            self.leaves += sample.leaves.len() * sample.stride;
-            let is_dear = 64.0 * self.foresee(scope, sample, &table, limit) > CHEAP_BYTES;
-            let spreads = is_dear && limit.is_finite() && scope.part.rule.spreads_risk();
-            self.rivals = spreads.then(|| rivals(hits));
+            return Plan { lines, sifting: Sifting { table, limit }, untestable: Vec::new() };
         }
-        let mut left = 0;
-        if let Some(rivals) = self.rivals {
+        let sample = self.sample_left(limit);
+        self.leaves += sample.leaves.len() * sample.stride;
+        if spreads
+            && limit.is_finite()
+            && 64.0 * self.foresee(scope, &sample, &table, limit) > CHEAP_BYTES
+        {
             let slopes =
                 self.branches.iter().map(|it| self.queries[it.query].least_slope(it.planes));
             let slope = slopes.fold(f32::MAX, f32::min);
-            let leads = rivals.map(|rival| (limit - rival).max(0.0) * slope);
-            table = Cow::Owned(Table::spread(scope.query.width(), leads));
-            left = self.branches.len() * (8 - FAR_EIGHTHS[far_round]) / 8;
+            table = Cow::Owned(Table::spread(width, rivals(hits).map(|it| (limit - it) * slope)));
         }
-        if let Some(sample) = &sample {
-            untestable = self.give_up_untestable(scope, sample, &table, limit);
-        }
-        Plan { lines: self.take_far(left, limit), sifting: Sifting { table, limit }, untestable }
+        let untestable = self.give_up_untestable(scope, &sample, &table, limit);
+        Plan { lines: self.lines_left(limit), sifting: Sifting { table, limit }, untestable }
     }
 
     /// Some of the leaves that may have a hit which is yet to be tested.
@@ -268,18 +247,14 @@ impl<'a> Sieve<'a> {
         lines
     }
 
-    /// Those that no round has taken, in the branches that may have a hit, but for the `left` farthest.
-    fn take_far(&mut self, left: usize, limit: f32) -> Vec<Place> {
-        let taken = self.far.split_off(left);
-        let count = taken.iter().map(|&at| self.branches[at].is_tested.len()).sum();
-        let mut lines = Vec::with_capacity(count);
-        for branch in taken.into_iter().rev() {
-            let Planed { reaches, is_tested, .. } = &mut self.branches[branch];
-            if reaches.iter().any(|reach| reach.is_within(limit)) {
-                let new = (0..).zip(&*is_tested).filter(|(_, is_tested)| !**is_tested);
-                lines.extend(new.map(|(line, _)| Place { branch: branch as u32, line }));
+    /// All those that no round has taken, in the branches that may have a hit.
+    fn lines_left(&self, limit: f32) -> Vec<Place> {
+        let mut lines = Vec::with_capacity(self.branches.iter().map(|it| it.is_tested.len()).sum());
+        for (branch, planed) in (0..).zip(&self.branches) {
+            if planed.reaches.iter().any(|reach| reach.is_within(limit)) {
+                let left = (0..).zip(&planed.is_tested).filter(|(_, is_tested)| !**is_tested);
+                lines.extend(left.map(|(line, _)| Place { branch, line }));
             }
-            is_tested.fill(true);
         }
         lines
     }

@@ -6,7 +6,7 @@ use std::mem::swap;
 
 use bytemuck::{Zeroable, cast};
 use cellsync_kernels::planes::{self, GROUPS, LINE_ROWS, Line, Products, Table, Test};
-use cellsync_kernels::{Isa, prefetch, prefetch_start};
+use cellsync_kernels::{Isa, prefetch_start};
 
 use super::blocks::Harvest;
 use super::reach::{Planed, Reach};
@@ -67,16 +67,19 @@ impl Sifting {
             });
             let mut estimator =
                 estimating.map(|it| Estimator::new(scope, it, survivors, self.limit));
-            let mut places = batch.iter();
+            if let Some((planed, _)) = planning {
+                batch.iter().take(GROUPS_AHEAD).for_each(|it| planed.prefetch_line(it.line));
+            }
+            let mut places = (0..batch.len()).map(|at| &batch[at..]);
             planned.clear();
             let mut turn = 0;
             let mut step = || {
                 turn += 1;
                 let estimator = estimator.as_mut().filter(|it| !it.products.is_empty());
                 if turn % PLANNING_TURNS == 0
-                    && let Some((branch, place)) = planning.zip(places.next())
+                    && let Some((branch, places)) = planning.zip(places.next())
                 {
-                    self.plan(branch, place.line, planned);
+                    self.plan(branch, places, planned);
                 } else if let Some(estimator) = estimator {
                     estimator.advance(scope, harvest);
                 }
@@ -90,7 +93,7 @@ impl Sifting {
                 estimator.advance(scope, harvest);
             }
             if let Some(branch) = planning {
-                places.for_each(|place| self.plan(branch, place.line, planned));
+                places.for_each(|places| self.plan(branch, places, planned));
             }
             plane_lines += planned.iter().map(|test| usize::from(test.planes)).sum::<usize>();
             (opened, rows) = (opened + batch.len(), rows + found.len());
@@ -104,13 +107,15 @@ impl Sifting {
         scope.traffic.add(Stage::Scan, rows * slot_bytes);
     }
 
-    /// Adds a line's test to `tests`, unless it can have no hit.
+    /// Adds the test of the first of some `places` to `tests`, unless it can have no hit.
     #[inline(never)]
-    fn plan(&self, (planed, query): Branch<'_>, line: u32, tests: &mut Vec<Test>) {
-        let ahead = line as usize + GROUPS_AHEAD;
-        let matches = planed.matches.as_ref().map(|matches| &matches.lines);
-        matches.and_then(|it| it.get(ahead..)).inspect(|later| prefetch_start(later));
-        planed.planes.groups.get(ahead).inspect(|&later| prefetch(std::slice::from_ref(later)));
+    fn plan(&self, (planed, query): Branch<'_>, places: &[Place], tests: &mut Vec<Test>) {
+        let (line, matches) = (places[0].line, planed.matches.as_ref().map(|it| &it.lines));
+        places.get(GROUPS_AHEAD).inspect(|later| planed.prefetch_line(later.line));
+        if let Some(next) = places.get(1) {
+            let leaves = &planed.planes.groups[next.line as usize].leaves;
+            prefetch_start(&planed.reaches[usize::from(leaves[GROUPS - 1])..]);
+        }
         let is_empty = |line: &Line| line.0.iter().fold(0, |all, open| all | open) == 0;
         let matches = matches.map(|matches| &matches[line as usize]);
         if matches.is_some_and(is_empty) {

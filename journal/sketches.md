@@ -35,7 +35,7 @@ A settled tablet of generated vectors answered the same 2,000 searches over HTTP
 | b542daee | 2.0 / 3.5 | 2.4 / 4.8 | 3.5 / 5.5 | 1.8 / 2.6 |
 | Now | 1.7 / 2.7 | 1.7 / 3.6 | 1.7 / 2.8 | 0.7 / 2.0 |
 
-In the shift change, the worst kind's recall was 0.992, and 0.993 before. Real texts have not been run.
+In the shift change, the worst class's recall was 0.992, and 0.993 before. On 2M real texts it was 0.992 or more for every kind but random directions, which had 0.989. A typical search of those read 19 full codes.
 
 The other changes were measured on a busy Xeon VM, as the typical search's µs in that step.
 
@@ -52,7 +52,7 @@ A search also watches for its pages for up to 1 ms before it sleeps, so that it 
 
 ## What it costs
 
-The heap is 690 MB, where it was 420, and none of it can be evicted. So sketches must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
+The heap peaks at 725 MB, where it was 420, and none of it can be evicted. So sketches must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
 Under caps of about 600 to 690 MB the second bit fitted, and sketches don't.
 
 ## Options that were not built

@@ -101,8 +101,10 @@ fn a_search_by_sketches_reads_few_codes_but_its_hits() {
     let (mut index, _) = settled(&space, &points(&space, 0.5, 5000, 1));
     index.sketch(Step::Begin(4));
     let (snapshot, queries) = (index.snapshot(), points(&space, 0.5, 50, 2));
-    let work = queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
-    let (read, sketched) = work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
+    let work =
+        queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
+    let (read, sketched) =
+        work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
     assert!(3 * read < sketched && read < 50 * 35, "{read} codes after {sketched} sketches");
 }
 
@@ -110,7 +112,8 @@ fn a_search_by_sketches_reads_few_codes_but_its_hits() {
 fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_those_catch_up() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 34_000, 1);
-    let (mut index, _) = settled(&space, &points[..3000]);
+    let (mut index, disk) = settled(&space, &points[..3000]);
+    disk.set_cache_bytes(160 * MB);
     index.sketch(Step::Begin(4));
     add(&mut index, &points, 3000..points.len());
     let mut change = index.begin();
@@ -127,26 +130,54 @@ fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_tho
         index.sketch(Step::Extend);
     }
     let records = index.snapshot().records;
-    assert!((0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row)));
-    // This disk's memory has room for every code.
-    settle(&mut index);
-    assert!(index.snapshot().records.sketches.is_empty());
+    assert!(
+        (0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row))
+    );
+}
+
+#[test]
+fn a_change_drops_the_sketches_if_memory_is_short_and_upkeep_does_if_the_codes_fit() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 1000, 1);
+    let (mut index, disk) = settled(&space, &points);
+    let is_sketched = |index: &Index| !index.snapshot().records.sketches.is_empty();
+    for (cache, are_kept) in [(160 * MB, true), (100 * MB, false)] {
+        index.sketch(Step::Begin(4));
+        disk.set_cache_bytes(cache);
+        add(&mut index, &points, 0..1);
+        assert_eq!(is_sketched(&index), are_kept);
+    }
+    for (cache, are_kept) in [(160 * MB, true), (1000 * MB, false)] {
+        index.sketch(Step::Begin(4));
+        disk.set_cache_bytes(cache);
+        settle(&mut index);
+        assert_eq!(is_sketched(&index), are_kept);
+    }
 }
 
 /// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.
 #[test]
-fn a_limit_that_sketches_put_too_low_loses_no_hit() {
-    let space = Space::new(DIM, Metric::L2, 1).unwrap();
-    let random = &mut ChaCha8Rng::seed_from_u64(1);
-    let sphere = Vec::from_iter((0..30_000).map(|_| {
-        let values: [f32; DIM] = [(); DIM].map(|()| random.sample(StandardNormal));
+fn a_search_whose_sketches_put_the_limit_too_low_is_made_again_without_them() {
+    let (space, random) =
+        (Space::new(DIM, Metric::L2, 1).unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
+    let project = |vector: &[f32]| {
+        let mut point = vec![0.0; DIM];
+        space.project(vector, &mut point).unwrap();
+        point
+    };
+    let equator = Vec::from_iter((0..60_000).map(|_| {
+        let mut values: [f32; DIM] = [(); DIM].map(|()| random.sample(StandardNormal));
+        values[0] = 0.0;
         let length = values.iter().map(|it| it * it).sum::<f32>().sqrt();
-        values.map(|value| value / length).to_vec()
+        project(&values.map(|value| value / length))
     }));
-    let (mut index, _) = settled(&space, &sphere);
-    let plain = answer(&index.snapshot(), &[0.0; DIM], None);
+    let (mut index, _) = settled(&space, &equator);
+    let pole = project(&std::array::from_fn::<_, DIM, _>(|at| if at == 0 { 10.0 } else { 0.0 }));
+    let plain = answer(&index.snapshot(), &pole, None);
     index.sketch(Step::Begin(2));
-    assert_eq!(answer(&index.snapshot(), &[0.0; DIM], None), plain);
+    let snapshot = index.snapshot();
+    assert_eq!(search(&[&snapshot], Query { point: &pole, k: 10, filter: None }).work.sketched, 0);
+    assert_eq!(answer(&snapshot, &pole, None), plain);
 }
 
 #[test]
@@ -159,7 +190,9 @@ fn damaged_codes_get_no_sketches_and_are_noted_even_if_they_have_them() {
             index.sketch(Step::Begin(4));
         }
         let files = disk.files().into_iter();
-        for (path, size) in files.filter(|(path, _)| path.extension().is_some_and(|it| it == "records")) {
+        for (path, size) in
+            files.filter(|(path, _)| path.extension().is_some_and(|it| it == "records"))
+        {
             (0..8 * size).step_by(499).for_each(|bit| disk.flip_mapped_bit(&path, bit).unwrap());
         }
         if is_sketched {
@@ -181,4 +214,26 @@ fn sketches_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
     assert_eq!(planes, [None, Some(2), Some(3), Some(4), None]);
     let kept = [820, 1000, 1400, 1600].map(|cap| under(cap, 305 + 414).keeps(bytes(4)));
     assert_eq!(kept, [false, true, true, false]);
+}
+
+#[test]
+fn worn_planes_are_derived_again_but_not_while_a_snapshot_keeps_the_ones_before() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 21_060, 1);
+    let (mut index, _) = settled(&space, &points[..21_000]);
+    let lagging = |index: &Index| {
+        let snapshot = index.snapshot();
+        let branches = snapshot.search_index.part(&snapshot.records).branches;
+        branches.iter().filter(|branch| branch.cover.as_ref().is_some_and(|it| it.is_worn)).count()
+    };
+    let searched = index.snapshot();
+    for (numbers, left) in [(21_000..21_020, 0), (21_020..21_040, 1)] {
+        add(&mut index, &points, numbers);
+        assert_eq!(lagging(&index), 1);
+        settle(&mut index);
+        assert_eq!(lagging(&index), left);
+    }
+    drop(searched);
+    settle(&mut index);
+    assert_eq!(lagging(&index), 0);
 }

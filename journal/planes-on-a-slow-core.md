@@ -15,6 +15,7 @@ The search was thought to wait for memory. But a generated noisy query took 13.1
 
 By function, the first step took estimating from 1.8 to 1.1 and opening lines from 0.66 to 0.38. Saving computing gains about half as much time, since the rest was hidden behind loads.
 One far round, even shares of the branches, and fetching what planning reads then took the start of a word from 15.0 to 14.7.
+Pricing a survivor at 3 or 4.5 lines, and not 2, made three kinds of text 0.2 and 0.4 slower.
 
 ## Filters
 

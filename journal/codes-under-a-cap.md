@@ -1,6 +1,6 @@
 # Full codes under a memory cap
 
-[Sketches](sketches.md) have since replaced the second bit.
+[Outlines](outlines.md) have since replaced the second bit.
 
 ## The problem
 With bit planes a search no longer reads every one-bit code, and the planes take 260 MB of heap. The full codes of 2M real texts take 815 MB, so they don't fit under a cap of 1 GB.

@@ -43,8 +43,8 @@ This is commit b542daee, in one shift change on a Xeon VM that builds kept at a 
 
 ## After
 
-This has [sketches](sketches.md), the copies of filter columns, no subnormals, and the first two of that day's changes to the planes. It ran on an idle EPYC VM.
-The run had a fault that is mended since: [planes were doubled in the download](bugs/planes-doubled-in-a-download.md), so the sketches were dropped for the first 9 of its 36 seconds. Its slower columns are mostly of those seconds.
+This has [outlines](outlines.md), the copies of filter columns, no subnormals, and the first two of that day's changes to the planes. It ran on an idle EPYC VM.
+The run had a fault that is mended since: [planes were doubled in the download](bugs/planes-doubled-in-a-download.md), so the outlines were dropped for the first 9 of its 36 seconds. Its slower columns are mostly of those seconds.
 
 | Step | Typical | 90th to 99th percentile | Slowest 1% |
 | --- | ---: | ---: | ---: |
@@ -63,11 +63,11 @@ The run had a fault that is mended since: [planes were doubled in the download](
 | Of that, waiting for a core | 8 | 272 | 897 |
 | Waits for codes; pages read | 1.2; 30 | 4.4; 202 | 6.8; 1,906 |
 
-The whole run's p99 was 7.9 ms. In each three seconds of the other 27, the p99 of all searches was from 3.0 to 3.6 ms. [The same searches of a settled tablet](sketches.md#what-each-change-gains) had a p50 of 1.5 ms and a p99 of 3.3.
+The whole run's p99 was 7.9 ms. In each three seconds of the other 27, the p99 of all searches was from 3.0 to 3.6 ms. [The same searches of a settled tablet](outlines.md#what-each-change-gains) had a p50 of 1.5 ms and a p99 of 3.3.
 
 ### On real texts, with that fault mended
 
-This shift change had `--data` of 2M texts, and every change of that day to the planes but the last. It ran on the Xeon VM at a load of over 100, ahead of the builds. The sketches stayed, and the heap peaked at 724 MB.
+This shift change had `--data` of 2M texts, and every change of that day to the planes but the last. It ran on the Xeon VM at a load of over 100, ahead of the builds. The outlines stayed, and the heap peaked at 724 MB.
 One search in 14 is in a random direction, and those are nearly all of the slower columns.
 
 | Step | Typical | 90th to 99th percentile | Slowest 1% |
@@ -83,7 +83,7 @@ One search in 14 is in a random direction, and those are nearly all of the slowe
 | All else | 59 | 99 | 67 |
 | **Total** | **2,119** | **8,420** | **18,861** |
 | Of that, waiting for a core | 12 | 980 | 5,126 |
-| Sketches scored; full codes read | 314; 19 | 16,849; 41 | 35,247; 62 |
+| Outlines scored; full codes read | 314; 19 | 16,849; 41 | 35,247; 62 |
 
 The p50 was 1.7 ms for held-out queries, 1.8 to 2.5 for typed ones and means, 3.2 for noisy ones and 10.4 for random directions.
 
@@ -91,7 +91,7 @@ The p50 was 1.7 ms for held-out queries, 1.8 to 2.5 for typed ones and means, 3.
 
 The typical search takes 2.7 times the limit, and the p99 five times. The target of 2.5 ms is missed.
 
-- **The slowest are now the hardest queries.** On the Xeon, the 5% that score most rows spent 1,040 of 3,090 µs on reranking 2,900 sketches. Half of that is on one thread: choosing batches and margins, and the set of rows seen.
-- **A sketch costs its thread about 0.5 µs,** as it is copied into the form of a code and each share works out its anchors anew. Random directions score 29,000. A kernel for sketches, or a screen before them, was not tried.
+- **The slowest are now the hardest queries.** On the Xeon, the 5% that score most rows spent 1,040 of 3,090 µs on reranking 2,900 outlines. Half of that is on one thread: choosing batches and margins, and the set of rows seen.
+- **An outline costs its thread about 0.5 µs,** as it is copied into the form of a code and each share works out its anchors anew. Random directions score 29,000. A kernel for outlines, or a screen before them, was not tried.
 - **Helpers are idle for a quarter of a search,** during that, the planning, and the ends of about twenty shared jobs.
 - **The one wait for the disk remains.** No layout under 1 GB holds the planes, the payloads and all the codes, and a hit's score and check need its whole code.

@@ -10,6 +10,6 @@ offset, and so does their rounding, while their difference does not.
 
 **Fix.** A slot keeps the product with the centroid less the centre, in place of that with the centre.
 
-**Test.** `magnitudes_lose_no_recall_far_from_the_origin`, which found 951 hits of 1,000. [Sketches](../sketches.md) have replaced the second bit, and their test of recall has the same set.
+**Test.** `magnitudes_lose_no_recall_far_from_the_origin`, which found 951 hits of 1,000. [Outlines](../outlines.md) have replaced the second bit, and their test of recall has the same set.
 
 **Cost.** None. Magnitudes are never stored.

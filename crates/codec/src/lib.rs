@@ -26,7 +26,7 @@ pub use encode::{
 pub use probes::{OddPoints, Probes, odd_points, probes};
 pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
-pub use score::{Estimate, Scorer, Screen, Sketcher};
+pub use score::{Estimate, Outliner, Scorer, Screen};
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};
 pub use trial::{TrialQuery, extra_bits_needed, trial_probes};
 pub use weak_directions::least_sample;

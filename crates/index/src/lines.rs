@@ -1,4 +1,4 @@
-//! Memory for planes or sketches: a mapping of its own, which can have huge pages and goes back to the system at once.
+//! Memory for planes or outlines: a mapping of its own, which can have huge pages and goes back to the system at once.
 
 use std::ops::{Deref, DerefMut, Range};
 

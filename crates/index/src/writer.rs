@@ -11,7 +11,7 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks, sketching};
+use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks, outlining};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
@@ -39,7 +39,7 @@ pub struct Index {
     /// Whether blobs may have been written or mapped since the last [`early_checks`].
     has_unchecked_blobs: bool,
     disk: Arc<dyn Disk>,
-    /// How many times since the last change deriving planes or sketches has met damage.
+    /// How many times since the last change deriving planes or outlines has met damage.
     failed_derivations: usize,
 }
 
@@ -48,7 +48,7 @@ pub struct Index {
 enum Task {
     Repair,
     DerivePlanes,
-    Sketch,
+    Outline,
     Warm,
     ReviewCache,
     Compact,
@@ -111,10 +111,10 @@ impl Index {
         self.give_up_refused_files();
         self.read_again();
         // Changes may follow each other with no upkeep between, as in a first download.
-        if !self.last.records.sketches.is_empty()
-            && self.sketching_step() == Some(sketching::Step::Drop)
+        if !self.last.records.outlines.is_empty()
+            && self.outlining_step() == Some(outlining::Step::Drop)
         {
-            self.sketch(sketching::Step::Drop);
+            self.outline(outlining::Step::Drop);
         }
         if self.lacks_planes() {
             self.derive_planes();
@@ -196,13 +196,13 @@ impl Index {
         self.may_derive() && self.last.search_index.lacks_planes(&self.last.records, &*self.disk)
     }
 
-    fn sketching_step(&self) -> Option<sketching::Step> {
+    fn outlining_step(&self) -> Option<outlining::Step> {
         let Snapshot { records, search_index, .. } = &self.last;
         // Work on the leaves reads all the codes, and wants the memory for them.
         let is_settled =
             || !self.maintenance.has_work(search_index, records, || self.has_room_for_rebuild());
-        let step = sketching::next_step(records, &self.store, &*self.disk, is_settled);
-        step.filter(|&step| step == sketching::Step::Drop || self.may_derive())
+        let step = outlining::next_step(records, &self.store, &*self.disk, is_settled);
+        step.filter(|&step| step == outlining::Step::Drop || self.may_derive())
     }
 
     /// What is due, the most urgent first.
@@ -216,7 +216,7 @@ impl Index {
         let tasks = [
             (Task::Repair, records.is_damaged()),
             (Task::DerivePlanes, self.lacks_planes()),
-            (Task::Sketch, self.sketching_step().is_some()),
+            (Task::Outline, self.outlining_step().is_some()),
             (Task::Warm, store.is_cold()),
             (Task::ReviewCache, store.are_searches_paging()),
             (Task::Compact, garbage == Garbage::Pressing),
@@ -284,7 +284,7 @@ impl Index {
             task,
             Task::Repair
                 | Task::DerivePlanes
-                | Task::Sketch
+                | Task::Outline
                 | Task::Warm
                 | Task::ReviewCache
                 | Task::TidyCache
@@ -306,9 +306,9 @@ impl Index {
                 store.review_cache(true);
                 return Ok(());
             }
-            Task::Sketch => {
+            Task::Outline => {
                 drop(change);
-                self.sketching_step().into_iter().for_each(|step| self.sketch(step));
+                self.outlining_step().into_iter().for_each(|step| self.outline(step));
                 return Ok(());
             }
             Task::TidyCache => {
@@ -360,7 +360,7 @@ impl Index {
         }
     }
 
-    pub(crate) fn sketch(&mut self, step: sketching::Step) {
+    pub(crate) fn outline(&mut self, step: outlining::Step) {
         step.take(&mut self.last.records, &mut self.store);
         self.failed_derivations += usize::from(self.last.is_damaged());
     }

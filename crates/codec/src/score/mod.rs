@@ -4,14 +4,14 @@
 //! code's own error, and always under l2, the distance is summed from differences in floats, so
 //! that neither an offset nor a near-duplicate costs precision.
 
+mod outline;
 mod screen;
-mod sketch;
 
 use cellsync_kernels::trellis::{Coded, RoundedPoint};
 use cellsync_kernels::{Isa, dense, prefetch};
 
+pub use self::outline::{Estimate, Outliner};
 pub use self::screen::Screen;
-pub use self::sketch::{Estimate, Sketcher};
 use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, anchor_of};
 use crate::{AnchorId, Anchors, CodeError, Metric, Space};
@@ -38,7 +38,7 @@ pub struct Scorer {
     differences: Memo<usize>,
     /// The query's, under dot.
     length: f32,
-    /// Room to make a code of a sketch.
+    /// Room to make a code of an outline.
     words: Vec<[u8; 8]>,
 }
 

@@ -6,7 +6,7 @@
 use cellsync_kernels::trellis::{CoarsePoint, Coded, RoundedPoint};
 use cellsync_kernels::{Isa, dense};
 
-use super::sketch::Sketch;
+use super::outline::Outline;
 use super::{Scorer, dot};
 use crate::code::Code;
 use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric};
@@ -77,17 +77,17 @@ impl<'a> Screen<'a> {
         finite(code.and_then(|code| self.try_bound(code, code.residual.bits)))
     }
 
-    /// Whether it can tell anything from sketches that have so many `planes`.
-    pub fn reads_sketches(&self, planes: usize) -> bool {
+    /// Whether it can tell anything from outlines that have so many `planes`.
+    pub fn reads_outlines(&self, planes: usize) -> bool {
         planes + 1 >= CoarsePoint::MIN_BITS && self.anchors.space().metric() != Metric::L2
     }
 
-    /// The same bound from the head of a code's `sketch`, which must be of a kind that it reads.
+    /// The same bound from the head of a code's `outline`, which must be of a kind that it reads.
     #[inline]
-    pub fn bound_by_sketch(&mut self, sketch: &[u8]) -> f32 {
-        match Sketch::parse(self.anchors.space(), sketch) {
-            Ok(Sketch::Whole(code)) => self.bound(code),
-            Ok(Sketch::Top(code, bits)) => finite(self.try_bound(code, bits)),
+    pub fn bound_by_outline(&mut self, outline: &[u8]) -> f32 {
+        match Outline::parse(self.anchors.space(), outline) {
+            Ok(Outline::Whole(code)) => self.bound(code),
+            Ok(Outline::Top(code, bits)) => finite(self.try_bound(code, bits)),
             Err(error) => finite(Err(error)),
         }
     }

@@ -13,7 +13,7 @@
 //! reads them, which pushes codes out. So when it has finished, it *tidies*: it evicts the unread leaves,
 //! and loads codes into all the memory that is free.
 //!
-//! Codes that have sketches are left on the disk, as a search reads only a few. The texts then
+//! Codes that have outlines are left on the disk, as a search reads only a few. The texts then
 //! take their turn, and more memory stays free, so that no search has to reclaim any.
 //!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
@@ -49,7 +49,7 @@ pub(super) type RankBytes = [u64; UNREACHED_RANK + 1];
 
 /// Memory left out of the plan, for the program and for all that passes through.
 const SLACK_BYTES: u64 = 24 << 20;
-/// And beside that for the codes that searches read between two reviews, if they go by sketches.
+/// And beside that for the codes that searches read between two reviews, if they go by outlines.
 const FINALISTS_BYTES: u64 = 40 << 20;
 /// How much may pass through the cache between two reviews, when memory is tight.
 const REVIEW_EVERY_BYTES: u64 = 4 << 20;
@@ -198,8 +198,8 @@ pub(super) struct Cache {
     /// Whether memory is tight, and the writer has been at work since it last tidied.
     pub is_untidy: bool,
     pub claim: Claim,
-    /// Whether searches go by sketches of the codes.
-    pub is_sketched: bool,
+    /// Whether searches go by outlines of the codes.
+    pub is_outlined: bool,
     /// What other indexes needed more than this one does its codes, at the last review.
     pub ahead_of_codes: u64,
     /// Tells searches whether the plan leaves many codes out.
@@ -218,10 +218,10 @@ impl Cache {
         are_searches_paging: bool,
     ) {
         let mut searched = self.searched_extents(segments, leaves);
-        let is_planned = |extent: &Extent| !self.is_sketched || extent.rank < UNREACHED_RANK;
+        let is_planned = |extent: &Extent| !self.is_outlined || extent.rank < UNREACHED_RANK;
         let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
         let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
-        let set_aside = if self.is_sketched { FINALISTS_BYTES } else { 0 };
+        let set_aside = if self.is_outlined { FINALISTS_BYTES } else { 0 };
         let limit = limit.map(|bytes| bytes.saturating_sub(set_aside));
         let mut unplanned = searched.split_off(searched.partition_point(is_planned));
         let mut wanted = RankBytes::default();
@@ -229,12 +229,12 @@ impl Cache {
         let ahead = limit.map(|_| self.claim.renew(wanted)).unwrap_or_default();
         let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
         self.plan.left_out.append(&mut unplanned);
-        if self.is_sketched {
+        if self.is_outlined {
             self.plan.spare_bytes = Some(FINALISTS_BYTES);
         }
-        self.plan.is_tight |= are_searches_paging || self.is_sketched;
+        self.plan.is_tight |= are_searches_paging || self.is_outlined;
         self.ahead_of_codes = ahead[CODES_RANK];
-        let are_codes_on_disk = self.is_sketched || !self.plan.holds_nearly_all_codes();
+        let are_codes_on_disk = self.is_outlined || !self.plan.holds_nearly_all_codes();
         self.are_codes_on_disk.store(are_codes_on_disk, Relaxed);
         let lacks_leaves = self.plan.left_out.iter().any(|extent| extent.rank == UNREACHED_RANK);
         self.are_planed_leaves_on_disk.store(lacks_leaves && !self.planed.is_empty(), Relaxed);
@@ -276,7 +276,7 @@ impl Cache {
         if self.plan.is_tight && is_due {
             cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
             // The pages of past hits would fill the spare memory, and searches would have to reclaim it.
-            let of_hits = if self.is_sketched { UNREACHED_RANK } else { TEXTS_RANK };
+            let of_hits = if self.is_outlined { UNREACHED_RANK } else { TEXTS_RANK };
             let extents = self.plan.left_out.iter().filter(|it| it.rank == of_hits);
             extents.for_each(|it| it.advise(segments, it.start, Advice::Cold));
             (self.untouched_bytes, self.paged_bytes) = (0, paged_bytes());
@@ -346,8 +346,8 @@ impl Cache {
                         || scanned.as_ref().is_some_and(|all| !all.contains(&(segment, start)));
                     let rank = match rank {
                         LEAVES_RANK if is_unread => UNREACHED_RANK,
-                        CODES_RANK if self.is_sketched => UNREACHED_RANK,
-                        TEXTS_RANK if self.is_sketched => CODES_RANK,
+                        CODES_RANK if self.is_outlined => UNREACHED_RANK,
+                        TEXTS_RANK if self.is_outlined => CODES_RANK,
                         _ => rank,
                     };
                     Extent { rank, segment, start, end: size.min(start + HUGE_PAGE_BYTES) }

@@ -122,9 +122,9 @@ impl BlobStore {
         self.cache.tidy(&self.segments);
     }
 
-    /// Says whether searches go by sketches, and so read few codes.
-    pub fn set_sketched(&mut self, is_sketched: bool) {
-        self.cache.is_sketched = is_sketched;
+    /// Says whether searches go by outlines, and so read few codes.
+    pub fn set_outlined(&mut self, is_outlined: bool) {
+        self.cache.is_outlined = is_outlined;
         self.review_cache(false);
     }
 

@@ -10,10 +10,10 @@ mod column;
 mod draft;
 pub(crate) mod field_index;
 mod keys;
+mod outlines;
 mod pages;
 mod read;
 mod repair;
-mod sketches;
 mod stored;
 mod upkeep;
 pub(crate) mod word_index;
@@ -38,8 +38,8 @@ use column::Column;
 pub(crate) use draft::Draft;
 use field_index::FieldIndex;
 use keys::{Entry, Keys};
+pub(crate) use outlines::Outlines;
 use pages::{Pages, STRIPE_ROWS};
-pub(crate) use sketches::Sketches;
 pub use stored::StoredRecord;
 
 /// A record's number on this device. It never changes and is never reused.
@@ -70,7 +70,7 @@ struct Head {
 pub(crate) struct Records {
     pages: Pages,
     anchors: Anchors,
-    pub sketches: Sketches,
+    pub outlines: Outlines,
     /// A bit for each row.
     live: Column<u64, { kind::LIVE }>,
     count: usize,
@@ -122,7 +122,7 @@ impl Records {
         let records = Records {
             pages: Pages::load(space, store, head.end, &mut is_intact),
             anchors,
-            sketches: Sketches::default(),
+            outlines: Outlines::default(),
             count: count_set(&live),
             live,
             cells: Cells::load(store),

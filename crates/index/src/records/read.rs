@@ -61,9 +61,9 @@ impl Records {
         !self.are_codes_on_disk.load(Relaxed)
     }
 
-    /// Whether it has that, or else sketches of nearly all of them.
+    /// Whether it has that, or else outlines of nearly all of them.
     pub fn can_score_thousands(&self) -> bool {
-        self.are_codes_in_memory() || self.sketches.cover(self.end())
+        self.are_codes_in_memory() || self.outlines.cover(self.end())
     }
 
     /// Runs upkeep's `work` on some `codes`. If they are likely to be on the disk, it first asks for

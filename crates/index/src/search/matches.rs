@@ -44,26 +44,26 @@ impl MatchTask<'_> {
         let mut matches = Vec::with_capacity(4 * SCREENED_ROWS);
         rows.for_each(|row| matches.push(Screened { bound: f32::NEG_INFINITY, row }));
         let (part, likeliest) = (self.scoring.parts[self.part as usize], 2 * self.k);
-        let is_sketched = self.scoring.uses_sketches && part.is_sketched();
+        let is_outlined = self.scoring.uses_outlines && part.is_outlined();
         // Half of a code that is on the disk costs as much as the whole.
-        if matches.len() <= 4 * likeliest || !(is_sketched || part.records.are_codes_in_memory()) {
+        if matches.len() <= 4 * likeliest || !(is_outlined || part.records.are_codes_in_memory()) {
             self.score(share, matches);
             return Vec::new();
         }
         share.set_query(self.scoring.parts, self.scoring.point);
         let scorer = &mut share.scorers[self.part as usize];
-        let (screen, sketches) =
-            (Screen::new(scorer, part.records.anchors()), &part.records.sketches);
-        let screen = screen.filter(|screen| !is_sketched || screen.reads_sketches(sketches.planes));
+        let (screen, outlines) =
+            (Screen::new(scorer, part.records.anchors()), &part.records.outlines);
+        let screen = screen.filter(|screen| !is_outlined || screen.reads_outlines(outlines.planes));
         let Some(mut screen) = screen else {
             self.score(share, matches);
             return Vec::new();
         };
         for batch in matches.chunks_mut(SCREENED_ROWS) {
-            if is_sketched {
+            if is_outlined {
                 let heads =
-                    places(batch, |row| sketches.prefetch_place(row), |row| sketches.get(row));
-                share.bytes += set_bounds(&mut screen, Screen::bound_by_sketch, &heads, batch);
+                    places(batch, |row| outlines.prefetch_place(row), |row| outlines.get(row));
+                share.bytes += set_bounds(&mut screen, Screen::bound_by_outline, &heads, batch);
                 continue;
             }
             let codes =
@@ -109,7 +109,7 @@ fn places<'a>(
     }))
 }
 
-/// Gives each of the `matches` the `bound` of its code or sketch. Returns how many bytes of the `codes` it has read.
+/// Gives each of the `matches` the `bound` of its code or outline. Returns how many bytes of the `codes` it has read.
 fn set_bounds<'a>(
     screen: &mut Screen<'a>,
     bound: impl Fn(&mut Screen<'a>, &[u8]) -> f32,

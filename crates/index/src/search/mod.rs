@@ -71,8 +71,8 @@ pub struct Work {
     pub scanned: u32,
     /// Full codes scored.
     pub rescored: u32,
-    /// Sketches scored in their place.
-    pub sketched: u32,
+    /// Outlines scored in their place.
+    pub outlined: u32,
     /// The bytes of the leaves and codes that each [`Stage`] read.
     pub bytes: [usize; Stage::ALL.len()],
 }
@@ -100,8 +100,8 @@ pub(crate) struct Part<'a> {
 const RESIDENT_ROWS: usize = 150_000;
 
 impl Part<'_> {
-    fn is_sketched(&self) -> bool {
-        !self.records.sketches.is_empty()
+    fn is_outlined(&self) -> bool {
+        !self.records.outlines.is_empty()
     }
 
     /// [`Paging::watch`], if it is large.
@@ -191,8 +191,8 @@ fn search_as_it_is<'a>(
             })
         };
         // The helpers have gone to sleep while the finalists were read.
-        let is_sketched = parts.iter().any(Part::is_sketched);
-        let workers = &mut if is_sketched { Workers::default() } else { workers() };
+        let is_outlined = parts.iter().any(Part::is_outlined);
+        let workers = &mut if is_outlined { Workers::default() } else { workers() };
         Vec::from_iter(best.iter().zip(hits::read(&rows, workers)).filter_map(hit))
     };
     Searcher::with(|searcher| {

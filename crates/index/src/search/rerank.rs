@@ -83,27 +83,27 @@ pub(super) struct Reranker {
     seen: FxHashSet<(u32, Row)>,
     /// The `k` nearest rows so far, nearest first. A finalist stands at its upper bound.
     best: Vec<Scored>,
-    uses_sketches: bool,
+    uses_outlines: bool,
     finalists: Vec<Finalist>,
     k: usize,
-    /// How many codes and sketches have been scored, and their bytes.
+    /// How many codes and outlines have been scored, and their bytes.
     pub scored: usize,
-    pub sketched: usize,
+    pub outlined: usize,
     pub bytes: usize,
     /// Scratch.
     queue: Vec<Candidate>,
 }
 
 impl Reranker {
-    pub fn start(&mut self, point: &[f32], k: usize, uses_sketches: bool) {
+    pub fn start(&mut self, point: &[f32], k: usize, uses_outlines: bool) {
         self.shares.iter_mut().for_each(|share| share.has_query = false);
         point.clone_into(&mut self.point);
         self.seen.clear();
         self.seen.shrink_to(KEPT_ROWS);
         self.best.clear();
         self.finalists.clear();
-        self.uses_sketches = uses_sketches;
-        (self.k, self.scored, self.sketched, self.bytes) = (k, 0, 0, 0);
+        self.uses_outlines = uses_outlines;
+        (self.k, self.scored, self.outlined, self.bytes) = (k, 0, 0, 0);
     }
 
     /// Keeps a row out of the hits.
@@ -195,7 +195,7 @@ impl Reranker {
             errors += one.error;
         }
         let error = errors / sampled as f32;
-        let mut rows = self.scored + self.sketched + sampled * stride;
+        let mut rows = self.scored + self.outlined + sampled * stride;
         let margins = counts.iter().enumerate().rev().map_while(|(step, count)| {
             rows -= count;
             let affordable = most_risk.min(rows as f32 / (ROWS_PER_HIT * self.k as f32));
@@ -220,8 +220,8 @@ impl Reranker {
             workers.share();
         }
         let used = (rows.len() / SHARE_ROWS).clamp(1, workers.shares());
-        let (limit, uses_sketches) = (self.limit(), self.uses_sketches);
-        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches };
+        let (limit, uses_outlines) = (self.limit(), self.uses_outlines);
+        let scoring = Scoring { parts, point: &self.point, limit, uses_outlines };
         let shares = &mut self.shares[..used];
         let of_share = |number| &rows[number * rows.len() / used..(number + 1) * rows.len() / used];
         // Each thread would otherwise wait for the disk in each of its shares, one after another.
@@ -251,7 +251,7 @@ impl Reranker {
         }
         self.queue.clear();
         let likely = self.finalists.iter().filter(|one| one.likely_from <= self.limit());
-        let scoring = Scoring { parts, point: &self.point, limit: 0.0, uses_sketches: false };
+        let scoring = Scoring { parts, point: &self.point, limit: 0.0, uses_outlines: false };
         workers.delegate(scoring.fetcher(&Vec::from_iter(likely.map(|one| one.wanted))));
     }
 
@@ -280,7 +280,7 @@ impl Reranker {
 
     fn score_finalists(&mut self, parts: &[Part<'_>], finalists: &[Finalist], limit: f32) {
         let rows = Vec::from_iter(finalists.iter().map(|one| one.wanted));
-        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches: false };
+        let scoring = Scoring { parts, point: &self.point, limit, uses_outlines: false };
         scoring.fetcher(&rows)();
         scoring.wait_for(&rows);
         self.shares[0].score(scoring, &rows, true);
@@ -319,8 +319,8 @@ impl Reranker {
         workers: &mut Workers,
         work: impl Fn(MatchTask<'_>, usize, &mut Share) + Sync,
     ) {
-        let (limit, uses_sketches) = (self.limit(), self.uses_sketches);
-        let scoring = Scoring { parts, point: &self.point, limit, uses_sketches };
+        let (limit, uses_outlines) = (self.limit(), self.uses_outlines);
+        let scoring = Scoring { parts, point: &self.point, limit, uses_outlines };
         let task = MatchTask { scoring, part, k: self.k };
         workers.run(&mut self.shares[..used], |number, share| work(task, number, share));
         for share in &mut self.shares[..used] {
@@ -334,7 +334,7 @@ impl Reranker {
         let most = self.k;
         for share in &mut self.shares[..used] {
             self.scored += std::mem::take(&mut share.count);
-            self.sketched += std::mem::take(&mut share.sketched);
+            self.outlined += std::mem::take(&mut share.outlined);
             self.bytes += std::mem::take(&mut share.bytes);
             self.finalists.append(&mut share.finalists);
             for one in share.scored.drain(..) {

@@ -13,13 +13,13 @@ use crate::records::{Records, Row};
 /// How many rows ahead of the one that is scored a code and its anchor are fetched.
 const CODES_AHEAD: usize = 6;
 
-/// A sketch's bounds lie this many standard errors from its estimate. Each fails one time in 740.
-const SKETCH_MARGIN: f32 = 3.0;
+/// An outline's bounds lie this many standard errors from its estimate. Each fails one time in 740.
+const OUTLINE_MARGIN: f32 = 3.0;
 
 /// The worst hit's distance is seldom this many errors over the estimate that has its rank.
 const LIKELY_ERRORS: f32 = 0.75;
 
-/// A code is suspect if it lies this many times as far past its sketch's estimate.
+/// A code is suspect if it lies this many times as far past its outline's estimate.
 const SUSPECT_MARGINS: f32 = 2.0;
 
 /// A row to score.
@@ -31,7 +31,7 @@ pub(super) struct Wanted {
     pub at_most: f32,
 }
 
-/// A row whose sketch leaves it a chance.
+/// A row whose outline leaves it a chance.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Finalist {
     pub wanted: Wanted,
@@ -47,8 +47,8 @@ pub(super) struct Scoring<'a> {
     pub parts: &'a [Part<'a>],
     pub point: &'a [f32],
     pub limit: f32,
-    /// Whether a row that has a sketch is scored by that, at a distance that it is very unlikely to be over.
-    pub uses_sketches: bool,
+    /// Whether a row that has an outline is scored by that, at a distance that it is very unlikely to be over.
+    pub uses_outlines: bool,
 }
 
 impl<'a> Scoring<'a> {
@@ -58,13 +58,13 @@ impl<'a> Scoring<'a> {
     }
 
     #[inline]
-    fn sketch(&self, one: &Wanted) -> Option<&'a [u8]> {
-        self.uses_sketches.then(|| self.records(one).sketches.get(one.row))?
+    fn outline(&self, one: &Wanted) -> Option<&'a [u8]> {
+        self.uses_outlines.then(|| self.records(one).outlines.get(one.row))?
     }
 
     /// The codes that scoring some `rows` reads.
     fn codes(self, rows: &[Wanted]) -> impl Iterator<Item = &'a [u8]> {
-        let read = rows.iter().filter(move |one| self.sketch(one).is_none());
+        let read = rows.iter().filter(move |one| self.outline(one).is_none());
         read.filter_map(move |one| {
             let records = self.records(one);
             records.is_live(one.row).then(|| records.code(one.row))?
@@ -95,9 +95,9 @@ pub(super) struct Share {
     pub paging: Paging,
     /// Whether its last [`Share::fetch`] found codes missing from the memory.
     pub awaits_disk: bool,
-    /// How many codes and sketches it has scored, their bytes, and the rows that were within the limit.
+    /// How many codes and outlines it has scored, their bytes, and the rows that were within the limit.
     pub count: usize,
-    pub sketched: usize,
+    pub outlined: usize,
     pub bytes: usize,
     pub scored: Vec<Scored>,
     pub finalists: Vec<Finalist>,
@@ -136,17 +136,17 @@ impl Share {
     }
 
     fn score_live(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
-        let Share { scorers, count, sketched, bytes, scored, finalists, .. } = self;
+        let Share { scorers, count, outlined, bytes, scored, finalists, .. } = self;
         let (records, limit) = (|one: &Wanted| scoring.records(one), scoring.limit);
-        let rows = Lookahead::new(rows.iter(), |one| match &records(one).sketches {
-            sketches if scoring.uses_sketches && !sketches.is_empty() => {
-                sketches.prefetch_place(one.row);
+        let rows = Lookahead::new(rows.iter(), |one| match &records(one).outlines {
+            outlines if scoring.uses_outlines && !outlines.is_empty() => {
+                outlines.prefetch_place(one.row);
             }
             _ => records(one).prefetch_place(one.row),
         });
         let live = rows.filter(|one| records(one).is_live(one.row));
-        let codes = live.map(|one| match scoring.sketch(one) {
-            Some(sketch) => (one, sketch, true),
+        let codes = live.map(|one| match scoring.outline(one) {
+            Some(outline) => (one, outline, true),
             None => (one, records(one).code(one.row).unwrap_or_default(), false),
         });
         let mut codes = Lookahead::new(codes, |(_, code, _)| prefetch_start(code));
@@ -155,17 +155,17 @@ impl Share {
             scorers[one.part as usize].prefetch(records(one).anchors(), code);
         };
         codes.upcoming(CODES_AHEAD).for_each(|first| load(scorers, first));
-        while let Some((one @ &Wanted { part, row, at_most }, code, is_sketch)) = codes.next() {
+        while let Some((one @ &Wanted { part, row, at_most }, code, is_outline)) = codes.next() {
             codes.peek(CODES_AHEAD - 1).inspect(|later| load(scorers, later));
             *bytes += code.len();
             let (scorer, anchors) = (&mut scorers[part as usize], records(one).anchors());
-            if is_sketch {
-                *sketched += 1;
+            if is_outline {
+                *outlined += 1;
                 match scorer.estimate(anchors, code) {
                     Some(Estimate { distance, error })
-                        if distance - SKETCH_MARGIN * error <= at_most =>
+                        if distance - OUTLINE_MARGIN * error <= at_most =>
                     {
-                        let margin = SKETCH_MARGIN * error;
+                        let margin = OUTLINE_MARGIN * error;
                         if distance - margin <= limit {
                             let wanted =
                                 Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };

@@ -76,12 +76,12 @@ impl Searcher {
     /// Searches the leaves, as far as each part's stop rule says. If the leaves prove damaged, it scores
     /// every row instead.
     pub fn scan(&mut self, task: Task<'_>) -> Work {
-        by_sketches_or_else_without(|uses_sketches| self.try_scan(task, uses_sketches))
+        by_outlines_or_else_without(|uses_outlines| self.try_scan(task, uses_outlines))
     }
 
-    fn try_scan(&mut self, task: Task<'_>, uses_sketches: bool) -> Option<Work> {
+    fn try_scan(&mut self, task: Task<'_>, uses_outlines: bool) -> Option<Work> {
         let Task { parts, point, selections, .. } = task;
-        self.start(task, uses_sketches);
+        self.start(task, uses_outlines);
         let Searcher { query, shards, harvest, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
@@ -104,13 +104,13 @@ impl Searcher {
 
         let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
         let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
-        let is_sketched = uses_sketches && parts.iter().any(Part::is_sketched);
+        let is_outlined = uses_outlines && parts.iter().any(Part::is_outlined);
         let (mut reranked, mut rounds, mut is_going) = (0, 0, true);
         let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
             reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
             reranked = harvest.candidates.len();
-            if is_sketched && rounds == NEAR_ROUNDS {
+            if is_outlined && rounds == NEAR_ROUNDS {
                 reranker.expect_finalists(parts, &harvest.candidates, most_risk, &mut workers);
             }
             rounds += 1;
@@ -142,7 +142,7 @@ impl Searcher {
             leaves: leaves as u32,
             scanned: harvest.scanned as u32,
             rescored: reranker.scored as u32,
-            sketched: reranker.sketched as u32,
+            outlined: reranker.outlined as u32,
             bytes: traffic.bytes(),
         })
     }
@@ -172,8 +172,8 @@ impl Searcher {
 
     /// Finds the best of a filter's matches by their full codes alone.
     pub fn score_matches(&mut self, task: Task<'_>, mut workers: Workers) -> Work {
-        by_sketches_or_else_without(|uses_sketches| {
-            self.start(task, uses_sketches);
+        by_outlines_or_else_without(|uses_outlines| {
+            self.start(task, uses_outlines);
             for (part, matches) in (0..).zip(task.selections.unwrap_or_default()) {
                 self.reranker.score_matches(task.parts, part, matches, &mut workers);
             }
@@ -183,16 +183,16 @@ impl Searcher {
 
     /// The work of a search that scanned no leaves.
     fn scoring_work(&self) -> Work {
-        let [rescored, sketched] =
-            [self.reranker.scored, self.reranker.sketched].map(|it| it as u32);
-        let mut work = Work { rescored, sketched, ..Work::default() };
+        let [rescored, outlined] =
+            [self.reranker.scored, self.reranker.outlined].map(|it| it as u32);
+        let mut work = Work { rescored, outlined, ..Work::default() };
         work.bytes[Stage::Rerank as usize] = self.reranker.bytes;
         work
     }
 
     /// Forgets the last search.
-    fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>, uses_sketches: bool) {
-        self.reranker.start(point, k, uses_sketches);
+    fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>, uses_outlines: bool) {
+        self.reranker.start(point, k, uses_outlines);
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
         self.harvest.candidates.clear();
         self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
@@ -200,7 +200,7 @@ impl Searcher {
     }
 }
 
-/// Sketches give a limit that is only likely to hold, and a `search` gives nothing if it didn't.
-fn by_sketches_or_else_without(search: impl FnMut(bool) -> Option<Work>) -> Work {
+/// Outlines give a limit that is only likely to hold, and a `search` gives nothing if it didn't.
+fn by_outlines_or_else_without(search: impl FnMut(bool) -> Option<Work>) -> Work {
     [true, false].into_iter().find_map(search).expect("full codes give a limit that holds")
 }

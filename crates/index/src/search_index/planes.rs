@@ -9,7 +9,7 @@ use super::SearchIndex;
 use crate::blob_store::BlobId;
 use crate::leaves::Branch;
 use crate::planes::{Centres, Cover, Planes, heap_bytes};
-use crate::records::{Records, Sketches};
+use crate::records::{Outlines, Records};
 
 /// A scan of fewer rows takes no time.
 const LEAST_ROWS: usize = 20_000;
@@ -21,13 +21,13 @@ const STEP_ROWS: usize = 250_000;
 /// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
 
-/// Whether the heap may grow by the planes of so many `rows`. Sketches give way when memory gets
+/// Whether the heap may grow by the planes of so many `rows`. Outlines give way when memory gets
 /// short, so they count only against the next step.
 fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
     let [bytes, step] = [rows, rows.min(STEP_ROWS)].map(|rows| heap_bytes(width, rows) as u64);
-    let (cache, sketches) = (disk.cache_bytes(), Sketches::process_bytes());
-    let heap = cellsync_host::heap_bytes().unwrap_or(0).saturating_sub(sketches);
-    cache.saturating_add(sketches) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
+    let (cache, outlines) = (disk.cache_bytes(), Outlines::process_bytes());
+    let heap = cellsync_host::heap_bytes().unwrap_or(0).saturating_sub(outlines);
+    cache.saturating_add(outlines) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
         && cache >= step + SPARED_BYTES / 2
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use cellsync_codec::{Sketcher, Space};
+use cellsync_codec::{Outliner, Space};
 use cellsync_host::fetch_all;
 use cellsync_kernels::planes::Line;
 use cellsync_kernels::prefetch_start;
@@ -19,7 +19,7 @@ use super::{FETCH_GAP_BYTES, Records, Row, set_bits};
 use crate::blob_store::{BlobId, BlobStore, kind};
 use crate::lines::Lines;
 
-/// So many rows get their sketches in one step, and share some huge pages.
+/// So many rows get their outlines in one step, and share some huge pages.
 const BLOCK_ROWS: Row = 32 * STRIPE_ROWS;
 
 /// Searches read the codes of the newest rows, until those are so many.
@@ -29,7 +29,7 @@ static PROCESS_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Immutable, and cheap to clone.
 #[derive(Clone, Default)]
-pub(crate) struct Sketches {
+pub(crate) struct Outlines {
     /// How many planes each has, and how many bytes.
     pub planes: usize,
     stride: usize,
@@ -38,9 +38,9 @@ pub(crate) struct Sketches {
     end: Row,
 }
 
-/// The sketches of those of some rows that were live, back to back.
+/// The outlines of those of some rows that were live, back to back.
 struct Block {
-    /// For every 64 rows, a bit for each that has a sketch, and how many earlier rows do.
+    /// For every 64 rows, a bit for each that has an outline, and how many earlier rows do.
     places: Box<[(u64, u32)]>,
     memory: Lines,
 }
@@ -65,10 +65,10 @@ impl Drop for Block {
     }
 }
 
-impl Sketches {
+impl Outlines {
     /// None yet, of a kind that has so many `planes`.
-    pub fn new(space: &Space, planes: usize) -> Sketches {
-        Sketches { planes, stride: Sketcher::sketch_bytes(space, planes), ..Sketches::default() }
+    pub fn new(space: &Space, planes: usize) -> Outlines {
+        Outlines { planes, stride: Outliner::outline_bytes(space, planes), ..Outlines::default() }
     }
 
     /// The memory that those of all the process's indexes take.
@@ -103,7 +103,7 @@ impl Sketches {
         (word >> (row % 64) & 1 == 1).then(|| &bytes[at as usize * self.stride..][..self.stride])
     }
 
-    /// Starts loading what [`Sketches::get`] reads to find the row.
+    /// Starts loading what [`Outlines::get`] reads to find the row.
     #[inline]
     pub fn prefetch_place(&self, row: Row) {
         self.place(row).inspect(|&(_, place)| prefetch_start(std::slice::from_ref(place)));
@@ -116,38 +116,38 @@ impl Sketches {
     }
 }
 
-impl fmt::Debug for Sketches {
+impl fmt::Debug for Outlines {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(out, "Sketches({} planes, {} rows)", self.planes, self.end)
+        write!(out, "Outlines({} planes, {} rows)", self.planes, self.end)
     }
 }
 
 impl Records {
-    /// Sketches some more rows, or notes that their codes are damaged.
-    pub fn derive_sketches(&mut self, store: &BlobStore) {
-        let number = self.sketches.end / BLOCK_ROWS;
+    /// Outlines some more rows, or notes that their codes are damaged.
+    pub fn derive_outlines(&mut self, store: &BlobStore) {
+        let number = self.outlines.end / BLOCK_ROWS;
         let rows = number * BLOCK_ROWS..self.end().min((number + 1) * BLOCK_ROWS);
-        let stripes = self.sketches.end / STRIPE_ROWS..rows.end.div_ceil(STRIPE_ROWS);
+        let stripes = self.outlines.end / STRIPE_ROWS..rows.end.div_ceil(STRIPE_ROWS);
         let ids = stripes.flat_map(|stripe| self.pages.blobs(stripe)).map(|(id, _)| id);
         let has_codes = |id: &BlobId| ![kind::TEXTS, kind::FRAGMENT_TEXTS].contains(&id.kind);
         let ids = Vec::from_iter(ids.filter(has_codes));
         let blobs = Vec::from_iter(ids.iter().filter_map(|&id| store.blob(id)));
         fetch_all(blobs.iter().map(|blob| &blob.unchecked()[..]), FETCH_GAP_BYTES);
-        let block = self.sketch(rows.clone());
+        let block = self.outline(rows.clone());
         // This comes last, since a page may fail as it is read.
         if !blobs.iter().all(|blob| blob.checked().is_some()) || self.is_damaged() {
             return self.note_damage();
         }
         store.evict(&ids);
-        let blocks = Arc::make_mut(&mut self.sketches.blocks);
+        let blocks = Arc::make_mut(&mut self.outlines.blocks);
         blocks.truncate(number as usize);
         blocks.push(block.into());
-        self.sketches.end = rows.end;
+        self.outlines.end = rows.end;
     }
 
-    /// It reads the codes only of those `rows` that have no sketch yet.
-    fn sketch(&self, rows: Range<Row>) -> Block {
-        let Sketches { planes, stride, .. } = self.sketches;
+    /// It reads the codes only of those `rows` that have no outline yet.
+    fn outline(&self, rows: Range<Row>) -> Block {
+        let Outlines { planes, stride, .. } = self.outlines;
         let word = |row: Row| self.live.len().min(row.div_ceil(64) as usize);
         let live = &self.live[word(rows.start)..word(rows.end)];
         let mut block = Block::new(live, stride);
@@ -155,12 +155,12 @@ impl Records {
         let (bytes, piece) = (bytemuck::cast_slice_mut(&mut block.memory), STRIPE_ROWS as usize);
         bytes.par_chunks_mut(piece * stride).zip(live.par_chunks(piece)).for_each(
             |(bytes, rows)| {
-                let mut sketcher = Sketcher::new(self.anchors.space(), planes);
-                for (sketch, &row) in bytes.chunks_mut(stride).zip(rows) {
-                    match self.sketches.get(row) {
-                        Some(former) => sketch.copy_from_slice(former),
-                        // A blank sketch leaves its row to be scored in full.
-                        None => _ = sketcher.write(self.code(row).unwrap_or_default(), sketch),
+                let mut outliner = Outliner::new(self.anchors.space(), planes);
+                for (outline, &row) in bytes.chunks_mut(stride).zip(rows) {
+                    match self.outlines.get(row) {
+                        Some(former) => outline.copy_from_slice(former),
+                        // A blank outline leaves its row to be scored in full.
+                        None => _ = outliner.write(self.code(row).unwrap_or_default(), outline),
                     }
                 }
             },

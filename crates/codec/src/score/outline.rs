@@ -1,4 +1,4 @@
-//! A *sketch*: the top few planes of a code, which tell nearly all of its distance from any query.
+//! An *outline*: the top few planes of a code, which tell nearly all of its distance from any query.
 //!
 //! The planes are scaled so that what they leave out is at right angles to the code's residual. The
 //! rotation makes its direction random, so an estimate has no bias and a known error, whatever the data.
@@ -12,7 +12,7 @@ use crate::code::{Code, storable_scale};
 use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric, Space};
 
 /// With this path, every value has one of the middle two of the four levels that its planes allow. That adds
-/// a fifth to the variance, which all sketches share, and lets the codes' own kernels read them.
+/// a fifth to the variance, which all outlines share, and lets the codes' own kernels read them.
 const MIDDLE_PATH: [u8; 8] = [0x88; 8];
 
 /// A gain is stored in these units.
@@ -24,40 +24,40 @@ const NEAR: f32 = 0.25;
 /// What float32 may lose of a distance, as a share of it.
 const FLOAT_ERROR: f32 = 1e-6;
 
-/// Where a sketch has one more than its code's bits, in place of the fingerprint.
+/// Where an outline has one more than its code's bits, in place of the fingerprint.
 const BITS_AT: usize = CODE_HEADER_BYTES - 1;
 
-/// A sketch is a code's header, its top planes or all of them, and this.
+/// An outline is a code's header, its top planes or all of them, and this.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 struct Trailer {
     /// What the scale is multiplied by.
     gain: u16,
-    /// The top 16 bits of how far the sketch is from the code.
+    /// The top 16 bits of how far the outline is from the code.
     gap: u16,
 }
 
-/// What a sketch has of its code.
-pub(super) enum Sketch<'a> {
+/// What an outline has of its code.
+pub(super) enum Outline<'a> {
     Whole(&'a [u8]),
     /// A code whose planes are only the top ones, of so many.
     Top(Code<'a>, usize),
 }
 
-impl<'a> Sketch<'a> {
-    /// It touches only the header. A sketch that was never written fails.
+impl<'a> Outline<'a> {
+    /// It touches only the header. An outline that was never written fails.
     #[inline(always)]
-    pub fn parse(space: &Space, sketch: &'a [u8]) -> Result<Sketch<'a>, CodeError> {
-        let code = &sketch[..sketch.len().saturating_sub(size_of::<Trailer>())];
+    pub fn parse(space: &Space, outline: &'a [u8]) -> Result<Outline<'a>, CodeError> {
+        let code = &outline[..outline.len().saturating_sub(size_of::<Trailer>())];
         let bits = code.get(BITS_AT).and_then(|bits| bits.checked_sub(1)).ok_or(CodeError)?.into();
         match code.get(..CODE_HEADER_BYTES + bits * space.width() / 8) {
-            Some(whole) => Ok(Sketch::Whole(whole)),
-            None => Ok(Sketch::Top(Code::parse(space, code)?, bits)),
+            Some(whole) => Ok(Outline::Whole(whole)),
+            None => Ok(Outline::Top(Code::parse(space, code)?, bits)),
         }
     }
 }
 
-/// A distance, as far as a sketch tells it.
+/// A distance, as far as an outline tells it.
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     /// Of [`Scorer::distance`].
@@ -66,32 +66,32 @@ pub struct Estimate {
     pub error: f32,
 }
 
-/// Makes the sketches of one size.
+/// Makes the outlines of one size.
 #[derive(Debug)]
-pub struct Sketcher<'a> {
+pub struct Outliner<'a> {
     space: &'a Space,
     planes: usize,
     words: Vec<[u8; 8]>,
     values: [Vec<f32>; 2],
 }
 
-impl<'a> Sketcher<'a> {
-    /// The length of a sketch that has so many `planes`.
-    pub fn sketch_bytes(space: &Space, planes: usize) -> usize {
+impl<'a> Outliner<'a> {
+    /// The length of an outline that has so many `planes`.
+    pub fn outline_bytes(space: &Space, planes: usize) -> usize {
         CODE_HEADER_BYTES + planes * space.width() / 8 + size_of::<Trailer>()
     }
 
-    /// Its sketches have so many `planes`, which must be from one to six.
-    pub fn new(space: &'a Space, planes: usize) -> Sketcher<'a> {
+    /// Its outlines have so many `planes`, which must be from one to six.
+    pub fn new(space: &'a Space, planes: usize) -> Outliner<'a> {
         let values = [(); 2].map(|()| vec![0.0; space.width()]);
-        Sketcher { space, planes, words: Vec::new(), values }
+        Outliner { space, planes, words: Vec::new(), values }
     }
 
-    /// Fills a `sketch` from the `bytes` of a code.
-    pub fn write(&mut self, bytes: &[u8], sketch: &mut [u8]) -> Result<(), CodeError> {
+    /// Fills an `outline` from the `bytes` of a code.
+    pub fn write(&mut self, bytes: &[u8], outline: &mut [u8]) -> Result<(), CodeError> {
         let (isa, Code { residual, .. }) = (Isa::best(), Code::parse(self.space, bytes)?);
-        let (sketch, trailer) = sketch.split_at_mut(sketch.len() - size_of::<Trailer>());
-        let (header, top) = sketch.split_at_mut(CODE_HEADER_BYTES);
+        let (outline, trailer) = outline.split_at_mut(outline.len() - size_of::<Trailer>());
+        let (header, top) = outline.split_at_mut(CODE_HEADER_BYTES);
         header.copy_from_slice(&bytes[..CODE_HEADER_BYTES]);
         header[BITS_AT] = residual.bits as u8 + 1;
         let (top, mut gain, mut gap) = (top.as_chunks_mut().0, 1.0, 0.0);
@@ -104,8 +104,8 @@ impl<'a> Sketcher<'a> {
             }
             // At a scale of one, no square overflows or underflows.
             let [whole, rough] = &mut self.values;
-            let sketched = with_path(top, self.planes, 1.0, &mut self.words);
-            for (coded, values) in [(residual, &mut *whole), (sketched, &mut *rough)] {
+            let outlined = with_path(top, self.planes, 1.0, &mut self.words);
+            for (coded, values) in [(residual, &mut *whole), (outlined, &mut *rough)] {
                 values.fill(0.0);
                 Coded { scale: 1.0, ..coded }.add_to(isa, values);
             }
@@ -140,10 +140,10 @@ fn with_path<'a>(
 }
 
 impl Scorer {
-    /// What a `sketch` says of its code's distance, unless it or its anchor is malformed.
-    pub fn estimate(&mut self, anchors: &Anchors, sketch: &[u8]) -> Option<Estimate> {
+    /// What an `outline` says of its code's distance, unless it or its anchor is malformed.
+    pub fn estimate(&mut self, anchors: &Anchors, outline: &[u8]) -> Option<Estimate> {
         let mut words = std::mem::take(&mut self.words);
-        let estimate = self.try_estimate(anchors, sketch, &mut words).ok();
+        let estimate = self.try_estimate(anchors, outline, &mut words).ok();
         self.words = words;
         estimate.filter(|it| (it.distance + it.error).is_finite())
     }
@@ -152,17 +152,17 @@ impl Scorer {
     fn try_estimate(
         &mut self,
         anchors: &Anchors,
-        sketch: &[u8],
+        outline: &[u8],
         words: &mut Vec<[u8; 8]>,
     ) -> Result<Estimate, CodeError> {
-        let trailer = sketch.last_chunk::<{ size_of::<Trailer>() }>().ok_or(CodeError)?;
+        let trailer = outline.last_chunk::<{ size_of::<Trailer>() }>().ok_or(CodeError)?;
         let Trailer { gain, gap } = bytemuck::cast(*trailer);
         let (space, gap) = (anchors.space(), f32::from_bits(u32::from(gap) << 16));
-        let (mut code, bits) = match Sketch::parse(space, sketch)? {
-            Sketch::Whole(code) => {
+        let (mut code, bits) = match Outline::parse(space, outline)? {
+            Outline::Whole(code) => {
                 return Ok(Estimate { distance: self.try_distance(anchors, code)?, error: 0.0 });
             }
-            Sketch::Top(code, bits) => (code, bits),
+            Outline::Top(code, bits) => (code, bits),
         };
         let Coded { planes: top, bits: planes, scale } = code.residual;
         code.residual.bits = bits;

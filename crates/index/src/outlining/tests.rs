@@ -62,22 +62,22 @@ fn answer(snapshot: &Snapshot, point: &[f32], filter: Option<&Filter>) -> Vec<(S
 }
 
 /// How many hits are among the ten best by their full codes, at just those codes' distances.
-fn right_hits(sketched: &Snapshot, queries: &[Vec<f32>], filter: Option<&Filter>) -> usize {
-    let mut plain = sketched.clone();
-    plain.records.sketches = Default::default();
+fn right_hits(outlined: &Snapshot, queries: &[Vec<f32>], filter: Option<&Filter>) -> usize {
+    let mut plain = outlined.clone();
+    plain.records.outlines = Default::default();
     let right = queries.iter().map(|point| {
         let deep = search(&[&plain], Query { point, k: 200, filter }).hits;
         let is_right = |(id, distance): &(String, f32)| {
             deep.iter().any(|hit| hit.record.id == *id && hit.distance == *distance)
                 && *distance <= deep[9].distance
         };
-        answer(sketched, point, filter).into_iter().filter(is_right).count()
+        answer(outlined, point, filter).into_iter().filter(is_right).count()
     });
     right.sum()
 }
 
 #[test]
-fn sketches_lose_no_recall_and_change_no_score_under_any_metric_or_filter() {
+fn outlines_lose_no_recall_and_change_no_score_under_any_metric_or_filter() {
     let filters = [r#"{}"#, r#"{"half":1}"#, r#"{"fiftieth":7}"#];
     let filters = filters.map(|json| serde_json::from_str::<Filter>(json).unwrap());
     let sets = [(Metric::Cosine, 0.5), (Metric::Dot, 0.5), (Metric::L2, 0.5), (Metric::L2, 2000.0)];
@@ -86,7 +86,7 @@ fn sketches_lose_no_recall_and_change_no_score_under_any_metric_or_filter() {
         let (mut index, _) = settled(&space, &points(&space, offset, 21_000, 1));
         let queries = points(&space, offset, 100, 2);
         for planes in [2, 4] {
-            index.sketch(Step::Begin(planes));
+            index.outline(Step::Begin(planes));
             for filter in &filters {
                 let right = right_hits(&index.snapshot(), &queries, Some(filter));
                 assert!(right >= 985, "{metric} at {offset}, {planes}, {filter:?}: {right}");
@@ -96,25 +96,25 @@ fn sketches_lose_no_recall_and_change_no_score_under_any_metric_or_filter() {
 }
 
 #[test]
-fn a_search_by_sketches_reads_few_codes_but_its_hits() {
+fn a_search_by_outlines_reads_few_codes_but_its_hits() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let (mut index, _) = settled(&space, &points(&space, 0.5, 5000, 1));
-    index.sketch(Step::Begin(4));
+    index.outline(Step::Begin(4));
     let (snapshot, queries) = (index.snapshot(), points(&space, 0.5, 50, 2));
     let work =
         queries.iter().map(|point| search(&[&snapshot], Query { point, k: 10, filter: None }).work);
-    let (read, sketched) =
-        work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.sketched));
-    assert!(3 * read < sketched && read < 50 * 35, "{read} codes after {sketched} sketches");
+    let (read, outlined) =
+        work.fold((0, 0), |sums, it| (sums.0 + it.rescored, sums.1 + it.outlined));
+    assert!(3 * read < outlined && read < 50 * 35, "{read} codes after {outlined} outlines");
 }
 
 #[test]
-fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_those_catch_up() {
+fn rows_that_come_or_go_after_the_outlines_are_found_or_not_before_and_after_those_catch_up() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 34_000, 1);
     let (mut index, disk) = settled(&space, &points[..3000]);
     disk.set_cache_bytes(160 * MB);
-    index.sketch(Step::Begin(4));
+    index.outline(Step::Begin(4));
     add(&mut index, &points, 3000..points.len());
     let mut change = index.begin();
     let gone = (0..points.len()).step_by(3).map(|number| Key::of(&number.to_string()));
@@ -127,37 +127,37 @@ fn rows_that_come_or_go_after_the_sketches_are_found_or_not_before_and_after_tho
             let is_found = answer(&snapshot, point, None)[0].0 == number.to_string();
             assert_eq!(is_found, number % 3 != 0, "{number}");
         }
-        index.sketch(Step::Extend);
+        index.outline(Step::Extend);
     }
     let records = index.snapshot().records;
     assert!(
-        (0..records.end()).all(|row| records.sketches.get(row).is_some() == records.is_live(row))
+        (0..records.end()).all(|row| records.outlines.get(row).is_some() == records.is_live(row))
     );
 }
 
 #[test]
-fn a_change_drops_the_sketches_if_memory_is_short_and_upkeep_does_if_the_codes_fit() {
+fn a_change_drops_the_outlines_if_memory_is_short_and_upkeep_does_if_the_codes_fit() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 1000, 1);
     let (mut index, disk) = settled(&space, &points);
-    let is_sketched = |index: &Index| !index.snapshot().records.sketches.is_empty();
+    let is_outlined = |index: &Index| !index.snapshot().records.outlines.is_empty();
     for (cache, are_kept) in [(160 * MB, true), (100 * MB, false)] {
-        index.sketch(Step::Begin(4));
+        index.outline(Step::Begin(4));
         disk.set_cache_bytes(cache);
         add(&mut index, &points, 0..1);
-        assert_eq!(is_sketched(&index), are_kept);
+        assert_eq!(is_outlined(&index), are_kept);
     }
     for (cache, are_kept) in [(160 * MB, true), (1000 * MB, false)] {
-        index.sketch(Step::Begin(4));
+        index.outline(Step::Begin(4));
         disk.set_cache_bytes(cache);
         settle(&mut index);
-        assert_eq!(is_sketched(&index), are_kept);
+        assert_eq!(is_outlined(&index), are_kept);
     }
 }
 
 /// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.
 #[test]
-fn a_search_whose_sketches_put_the_limit_too_low_is_made_again_without_them() {
+fn a_search_whose_outlines_put_the_limit_too_low_is_made_again_without_them() {
     let (space, random) =
         (Space::new(DIM, Metric::L2, 1).unwrap(), &mut ChaCha8Rng::seed_from_u64(1));
     let project = |vector: &[f32]| {
@@ -174,20 +174,20 @@ fn a_search_whose_sketches_put_the_limit_too_low_is_made_again_without_them() {
     let (mut index, _) = settled(&space, &equator);
     let pole = project(&std::array::from_fn::<_, DIM, _>(|at| if at == 0 { 10.0 } else { 0.0 }));
     let plain = answer(&index.snapshot(), &pole, None);
-    index.sketch(Step::Begin(2));
+    index.outline(Step::Begin(2));
     let snapshot = index.snapshot();
-    assert_eq!(search(&[&snapshot], Query { point: &pole, k: 10, filter: None }).work.sketched, 0);
+    assert_eq!(search(&[&snapshot], Query { point: &pole, k: 10, filter: None }).work.outlined, 0);
     assert_eq!(answer(&snapshot, &pole, None), plain);
 }
 
 #[test]
-fn damaged_codes_get_no_sketches_and_are_noted_even_if_they_have_them() {
+fn damaged_codes_get_no_outlines_and_are_noted_even_if_they_have_them() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 3000, 1);
-    for is_sketched in [false, true] {
+    for is_outlined in [false, true] {
         let (mut index, disk) = settled(&space, &points);
-        if is_sketched {
-            index.sketch(Step::Begin(4));
+        if is_outlined {
+            index.outline(Step::Begin(4));
         }
         let files = disk.files().into_iter();
         for (path, size) in
@@ -195,19 +195,19 @@ fn damaged_codes_get_no_sketches_and_are_noted_even_if_they_have_them() {
         {
             (0..8 * size).step_by(499).for_each(|bit| disk.flip_mapped_bit(&path, bit).unwrap());
         }
-        if is_sketched {
+        if is_outlined {
             // The last stripe lies in another file.
             assert!(answer(&index.snapshot(), &points[0], None).iter().all(|(id, _)| id != "0"));
         } else {
-            index.sketch(Step::Begin(4));
-            assert!(index.snapshot().records.sketches.is_empty());
+            index.outline(Step::Begin(4));
+            assert!(index.snapshot().records.outlines.is_empty());
         }
         assert!(index.snapshot().is_damaged());
     }
 }
 
 #[test]
-fn sketches_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
+fn outlines_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
     let bytes = |planes: usize| 2 * MB * (15 + 48 * planes as u64);
     let under = |cap, heap| Memory { cache: (cap - heap) * MB, heap: heap * MB, wanted: 1050 * MB };
     let planes = [512, 750, 850, 1000, 1400].map(|cap| under(cap, 305).planes(bytes));

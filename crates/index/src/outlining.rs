@@ -1,15 +1,15 @@
-//! When an index has [`Sketches`]: while its codes don't fit in memory, and those do.
+//! When an index has [`Outlines`]: while its codes don't fit in memory, and those do.
 
-use cellsync_codec::Sketcher;
+use cellsync_codec::Outliner;
 use cellsync_host::{Disk, heap_bytes};
 
 use crate::blob_store::BlobStore;
-use crate::records::{Records, Sketches};
+use crate::records::{Outlines, Records};
 
 /// A smaller index's codes are too few to be what fills the memory.
 const LEAST_ROWS: usize = 150_000;
 
-/// The planes that sketches may have, the best first. Each one fewer doubles their error.
+/// The planes that outlines may have, the best first. Each one fewer doubles their error.
 const PLANES: [usize; 3] = [4, 3, 2];
 
 /// They can't be evicted, so they must leave this much memory for all else, and a quarter as much as
@@ -46,7 +46,7 @@ impl Memory {
         PLANES.into_iter().find(fits).filter(|_| self.cache < self.wanted)
     }
 
-    /// Whether sketches of so many `bytes` still have room, and the codes still wouldn't in their place.
+    /// Whether outlines of so many `bytes` still have room, and the codes still wouldn't in their place.
     fn keeps(self, bytes: u64) -> bool {
         self.cache >= self.spared(0) / 4 * 3
             && self.cache.saturating_add(bytes) < self.wanted + SPARED_BYTES
@@ -65,17 +65,17 @@ pub(crate) fn next_step(
         heap: heap_bytes().unwrap_or(0),
         wanted: store.bytes_up_to_codes() + store.payload_bytes(),
     };
-    let (sketches, rows) = (&records.sketches, records.count());
-    if !sketches.is_empty() {
-        return match memory().keeps(sketches.bytes()) {
-            true => sketches.lag(records.end()).then_some(Step::Extend),
+    let (outlines, rows) = (&records.outlines, records.count());
+    if !outlines.is_empty() {
+        return match memory().keeps(outlines.bytes()) {
+            true => outlines.lag(records.end()).then_some(Step::Extend),
             false => Some(Step::Drop),
         };
     }
     if rows < LEAST_ROWS || records.are_codes_in_memory() || store.is_loading() || !is_settled() {
         return None;
     }
-    let bytes = |planes| (rows * Sketcher::sketch_bytes(records.anchors().space(), planes)) as u64;
+    let bytes = |planes| (rows * Outliner::outline_bytes(records.anchors().space(), planes)) as u64;
     memory().planes(bytes).map(Step::Begin)
 }
 
@@ -84,13 +84,13 @@ impl Step {
     pub fn take(self, records: &mut Records, store: &mut BlobStore) {
         match self {
             Step::Begin(planes) => {
-                records.sketches = Sketches::new(records.anchors().space(), planes);
-                records.derive_sketches(store);
+                records.outlines = Outlines::new(records.anchors().space(), planes);
+                records.derive_outlines(store);
             }
-            Step::Extend => records.derive_sketches(store),
-            Step::Drop => records.sketches = Sketches::default(),
+            Step::Extend => records.derive_outlines(store),
+            Step::Drop => records.outlines = Outlines::default(),
         }
-        store.set_sketched(!records.sketches.is_empty());
+        store.set_outlined(!records.outlines.is_empty());
     }
 }
 

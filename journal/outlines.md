@@ -1,4 +1,4 @@
-# Sketches
+# Outlines
 
 This follows [full codes under a memory cap](codes-under-a-cap.md), and [the profile](where-a-searchs-time-goes.md).
 
@@ -8,11 +8,11 @@ Under a cap of 1 GB, a quarter of the codes were on the disk. Each round of a se
 
 ## The design
 
-A *sketch* is a code's header and its top four planes, 206 bytes at 384 dimensions. It is scaled so that what it leaves out is at right angles to the code's residual, and it notes the length of that.
+An *outline* is a code's header and its top four planes, 206 bytes at 384 dimensions. It is scaled so that what it leaves out is at right angles to the code's residual, and it notes the length of that.
 So its estimate has no bias, and an error that is known for each row: about a seventh of a one-bit code's.
 
-A search ranks rows by their sketches' upper bounds, three errors over the estimate, and that gives its limit. Rows whose lower bounds are within the limit are *finalists*. Only they are read, and their scores are those of the full codes.
-If the tenth full score then proves to be over the limit, the search is made again without sketches. So an upper bound costs no recall. A lower bound fails one time in 740.
+A search ranks rows by their outlines' upper bounds, three errors over the estimate, and that gives its limit. Rows whose lower bounds are within the limit are *finalists*. Only they are read, and their scores are those of the full codes.
+If the tenth full score then proves to be over the limit, the search is made again without outlines. So an upper bound costs no recall. A lower bound fails one time in 740.
 
 The likely finalists are read first, about 21. The others are read only if the exact limit leaves them a chance, in one search of seven. Those known after the near rounds are asked for by a helper, while the far rounds run.
 
@@ -23,12 +23,12 @@ A settled tablet of generated vectors answered the same 2,000 searches over HTTP
 | | p50 | p99 | Pages, p50 / p99 | p99 from when due | Processor time |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | b542daee, with the second bit | 2.07 | 4.03 | 32 / 98 | 11.1 | 7.1 |
-| Neither a second bit nor sketches | 2.04 | 7.09 | 30 / 182 | 14.8 | 7.0 |
-| Sketches of three planes | 1.70 | 4.68 | 41 / 170 | 8.9 | 6.3 |
+| Neither a second bit nor outlines | 2.04 | 7.09 | 30 / 182 | 14.8 | 7.0 |
+| Outlines of three planes | 1.70 | 4.68 | 41 / 170 | 8.9 | 6.3 |
 | Four planes, asked for only at the end | 1.71 | 3.36 | 21 / 54 | 8.7 | 5.6 |
 | **Four planes** | **1.51** | **3.27** | 22 / 55 | **6.9** | 5.6 |
 | The same at 30 searches a second | 1.78 | 3.22 | 23 / 54 | 5.5 | 6.4 |
-| Under 512 MB, with no room for sketches, at 80 a second | 3.42 | 12.7 | 113 / 947 | 20.4 | 10.3 |
+| Under 512 MB, with no room for outlines, at 80 a second | 3.42 | 12.7 | 113 / 947 | 20.4 | 10.3 |
 
 | Filter, p50 / p99 of 116 searches | 50% | 10% | 1% | 0.01% |
 | --- | ---: | ---: | ---: | ---: |
@@ -43,7 +43,7 @@ The other changes were measured on a busy Xeon VM, as the typical search's µs i
 | --- | ---: | ---: |
 | Checking the column of the filter of 0.01% on four threads | 1,980 | 890 |
 | Copying checked columns to the heap instead, 20 MB for the four filters | 890 | 200 |
-| Screening 20,000 matches by the heads of their sketches | 2,555 | 1,284 |
+| Screening 20,000 matches by the heads of their outlines | 2,555 | 1,284 |
 | Reading the likely finalists first, as codes read | 36 | 23 |
 | Deriving a branch's planes again once a 16th of its leaves have deltas: the scan with those deltas, and before they came | 590 | 160 |
 | Reading the key table for an own capture only if the region may have it | 57 | 34 |
@@ -52,8 +52,8 @@ A search also watches for its pages for up to 1 ms before it sleeps, so that it 
 
 ## What it costs
 
-The heap peaks at 725 MB, where it was 420, and none of it can be evicted. So sketches must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
-Under caps of about 600 to 690 MB the second bit fitted, and sketches don't.
+The heap peaks at 725 MB, where it was 420, and none of it can be evicted. So outlines must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
+Under caps of about 600 to 690 MB the second bit fitted, and outlines don't.
 
 ## Options that were not built
 

@@ -8,6 +8,7 @@ mod encoding;
 mod format;
 mod kmeans;
 mod near_ties;
+mod outline;
 mod region;
 mod screen;
 mod space;

@@ -17,20 +17,17 @@ mod centred;
 mod centres;
 mod cover;
 mod derive;
-mod magnitudes;
-mod memory;
 
 use std::fmt;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_kernels::planes::{GROUP_ROWS, GROUPS, LINE_ROWS, Line, row_bytes};
+use cellsync_kernels::planes::{GROUPS, Line, Marked, Roster};
 
 pub(crate) use self::centred::Centred;
 pub(crate) use self::centres::Centres;
 pub(crate) use self::cover::{Change, Cover};
-pub(crate) use self::magnitudes::{Magnitudes, Rough};
-use self::memory::Lines;
+use crate::lines::Lines;
 use crate::records::Row;
 
 /// The rows of one branch's leaves. Each has a *slot*, and 512 slots make a line.
@@ -40,10 +37,12 @@ pub(crate) struct Planes {
     pub leaves: Vec<PlanedLeaf>,
     /// One for each line.
     pub groups: Vec<Groups>,
+    /// The least of their reciprocals.
+    pub least_reciprocal: f32,
     /// The planes, and then each slot's code with its [`Tail`].
     memory: Lines,
-    /// Each slot's row again, for a filter to test many at once.
-    pub rows: Vec<[u8; 4]>,
+    /// For finding the slots of a filter's matches.
+    pub roster: Roster,
 }
 
 /// What the planes know of a leaf. Its rows fill whole groups, the nearest to its centroid first.
@@ -71,17 +70,19 @@ pub(crate) struct Groups {
     pub lifts: [f32; GROUPS],
     /// One over `stretch` times the greatest length.
     pub reciprocals: [f32; GROUPS],
-    /// Positions in [`Planes::leaves`].
+    /// Positions in [`Planes::leaves`], which never fall.
     pub leaves: [u16; GROUPS],
     /// How many of the first slots have rows.
     pub counts: [u8; GROUPS],
 }
 
-/// What follows a slot's signs and factors. Its estimate is
+/// What follows a slot's signs. Its estimate is
 /// `offset + along * add - pull * shift - scale * <signs, u>`, in the terms of its leaf.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Tail {
+    /// The scale, which is a bfloat16, and under it the leaf's position in [`Planes::leaves`].
+    scale_and_leaf: u32,
     pub row: Row,
     pub add: f32,
     /// `scale * <signs, m>`.
@@ -90,7 +91,7 @@ pub(crate) struct Tail {
 
 /// The bytes from one slot's code to the next. In 384 dimensions that is one cache line.
 pub(crate) const fn slot_bytes(width: usize) -> usize {
-    row_bytes(width) + size_of::<Tail>()
+    width / 8 + size_of::<Tail>()
 }
 
 /// About how much memory the planes of so many rows take.
@@ -111,15 +112,15 @@ impl Planes {
     pub fn codes(&self) -> &[u8] {
         bytemuck::cast_slice(&self.memory[self.centre.len() * self.stride()..])
     }
-
-    /// The position of a slot's leaf.
-    #[inline]
-    pub fn leaf_of(&self, slot: usize) -> usize {
-        self.groups[slot / LINE_ROWS].leaves[slot / GROUP_ROWS % GROUPS].into()
-    }
 }
 
 impl PlanedLeaf {
+    /// Whether any of its slots is `marked`.
+    pub fn has_any(&self, marked: &Marked) -> bool {
+        let groups: &[u32] = bytemuck::cast_slice(&marked.lines);
+        groups[self.first_group as usize..][..self.groups as usize].iter().any(|&group| group != 0)
+    }
+
     /// The lines that have its rows.
     pub fn lines(&self) -> std::ops::Range<usize> {
         let (first, groups) = (self.first_group as usize, self.groups as usize);
@@ -128,10 +129,14 @@ impl PlanedLeaf {
 }
 
 impl Tail {
-    /// That of the slot whose bytes are `code`.
-    #[inline]
-    pub fn of(code: &[u8]) -> Tail {
-        bytemuck::pod_read_unaligned(&code[code.len() - size_of::<Tail>()..])
+    #[inline(always)]
+    pub fn scale(&self) -> f32 {
+        f32::from_bits(self.scale_and_leaf & !0xffff)
+    }
+
+    #[inline(always)]
+    pub fn leaf(&self) -> usize {
+        (self.scale_and_leaf & 0xffff) as usize
     }
 }
 

@@ -12,6 +12,7 @@
 //! would have in each group of 32 rows, and has [`Table::plan`] fill in a [`Test`]. Then [`count`]
 //! runs a batch of tests, and [`products`] starts the survivors' estimates.
 
+mod allowance;
 mod bits;
 mod count;
 mod layout;
@@ -19,6 +20,7 @@ mod layout;
 mod neon;
 mod products;
 mod query;
+mod roster;
 mod table;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -29,7 +31,11 @@ pub use self::count::{Test, count, count_while};
 pub use self::layout::{row_bytes, row_factors, write_line, write_rows};
 pub use self::products::{Products, products};
 pub use self::query::Query;
-pub use self::table::{BINS, Risk, Table, bin, length_per_scale};
+pub use self::roster::{Marked, Roster};
+pub use self::table::{
+    BINS, CAREFUL_RISK, CHOICES, MOST_LOSS, NEAR_RISK, TENTHS, Table, bin, dithered_bin,
+    length_per_scale, risk_of_tenths,
+};
 
 /// Rows in a [`Line`].
 pub const LINE_ROWS: usize = 512;

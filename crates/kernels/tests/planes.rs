@@ -193,7 +193,8 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
 #[test]
 fn a_roster_marks_just_the_slots_of_the_rows_in_a_bitmap() {
     let rng = &mut ChaCha8Rng::seed_from_u64(5);
-    let row = |at: u32| (at % 10 > 0).then_some(if at < 70_000 { at.max(2) } else { 40 * at });
+    let row =
+        |at: u32| (!at.is_multiple_of(10)).then_some(if at < 70_000 { at.max(2) } else { 40 * at });
     let mut rows = Vec::from_iter((0..150 * LINE_ROWS as u32).map(row));
     rows.shuffle(rng);
     let roster = Roster::new(&rows);

@@ -132,12 +132,12 @@ impl BatchPlan {
         ask(&mut head, announced);
         let max_bytes = self.max_bytes.saturating_sub(seal(&head).len());
 
-        let mut is_full = false;
+        let (mut is_full, mut bytes) = (false, 0);
         'full: for stream in self.streams.iter().take(MAX_CARRIED_STREAMS) {
             for Range { mut start, end } in stream.unsent.ranges() {
                 let end = end.min(stream.last_final + 1);
                 while start < end {
-                    if !frames.is_empty() && frames.len() >= self.bytes {
+                    if !frames.is_empty() && bytes >= self.bytes {
                         is_full = true;
                         break 'full;
                     }
@@ -148,14 +148,15 @@ impl BatchPlan {
                     };
                     let sealed = seal(&frame);
                     let questions = QUESTION_BYTES * (carried.0.len() + 1);
-                    if !frames.is_empty() && questions + frames.len() + sealed.len() > max_bytes {
+                    if !frames.is_empty() && questions + bytes + sealed.len() > max_bytes {
                         break 'full;
                     }
                     if tablet.resent(&frame).is_some_and(|it| !tell(&mut head, it)) {
                         is_full = true;
                         break 'full;
                     }
-                    frames.extend(sealed);
+                    bytes += sealed.len();
+                    frames.push(sealed);
                     let next = start + frame.writes.len() as u64;
                     carried.insert(stream.id, &stream.home, start..next);
                     start = next;
@@ -163,7 +164,8 @@ impl BatchPlan {
             }
         }
         ask(&mut head, carried.questions());
-        let body = [seal(&head), frames].concat().into();
+        frames.insert(0, seal(&head));
+        let body = frames.concat().into();
         Ok(Batch { body, inquiry: Inquiry::of(&head), carried, is_full })
     }
 }

@@ -135,6 +135,8 @@ pub struct Syncer<T: Tablet> {
     shared_backoffs: Mutex<SharedBackoffs>,
     /// What is going wrong now.
     errors: Mutex<BTreeMap<Activity, String>>,
+    /// The regions whose downloads are failing on the device, and so don't hold files back.
+    pub(crate) stuck: Mutex<BTreeSet<Arc<str>>>,
 }
 
 #[derive(Default)]
@@ -203,6 +205,7 @@ impl<T: Tablet> Syncer<T> {
             changed: Notify::new(),
             shared_backoffs: Mutex::default(),
             errors: Mutex::default(),
+            stuck: Mutex::default(),
         })
     }
 
@@ -358,6 +361,7 @@ impl<T: Tablet> Syncer<T> {
         activity: Activity,
         outcome: &Attempt<V>,
     ) {
+        self.note_for_files(&activity, outcome);
         let failure = outcome.as_ref().err();
         match failure {
             Some(Failure::Budget) => return,

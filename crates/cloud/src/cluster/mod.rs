@@ -40,7 +40,7 @@ use parking_lot::Mutex;
 use relays::Relays;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admission::Seats;
 use crate::{Error, Result};
@@ -186,7 +186,7 @@ impl Cluster {
 
     /// The node that should write `region`, unless that is this one.
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
-        let rank = |url: &str| xxh3_64_with_seed(region.as_bytes(), xxh3_64(url.as_bytes()));
+        let rank = |url: &str| cellsync_protocol::routes::rank(url, region);
         let (stands_aside, peers) = (self.stands_aside(), self.peers.lock());
         let able = peers.as_ref()?.values().filter(|p| p.takes_requests());
         let best = able.max_by_key(|peer| rank(&peer.info.url))?;

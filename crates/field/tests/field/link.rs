@@ -1,5 +1,6 @@
 //! A tablet's link to the node, with a speed, a round trip and an interceptor of the test's choosing.
 
+mod files;
 mod streams;
 
 use std::io;
@@ -234,6 +235,11 @@ impl Transport for Link {
     async fn send_stream(&self, request: Request<UploadPieces>) -> io::Result<Response<Body>> {
         if self.buffering_limit.lock().is_some() {
             return WholeRequests(self).send_stream(request).await;
+        }
+        if request.uri().path().contains("/files/") {
+            return self
+                .within_stretch(|_| files::carry(self.this.upgrade().unwrap(), request))
+                .await;
         }
         self.within_stretch(|cut| streams::carry(self.this.upgrade().unwrap(), request, cut)).await
     }

@@ -63,7 +63,12 @@ pub(super) fn scan(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &
     }
 }
 
-fn scan_unchecked(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &mut Harvest) {
+pub(super) fn scan_unchecked(
+    scope: &Scope<'_>,
+    leaves: &[Portion],
+    limit: f32,
+    harvest: &mut Harvest,
+) {
     let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
     let matching = matching_lists(scope, leaves, &mut lanes);
     let mut scratch = vec![0.0; query.width()];

@@ -117,6 +117,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [light-clients](light-clients.md) | The load test's clients run a tablet's own sync. |
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
 | [gathering-uploads](gathering-uploads.md) | A node wakes once for an upload, and keeps little for a slow link. |
+| [what-an-upload-costs](what-an-upload-costs.md) | Uploads go to their region's writer, a stream has one task, and a writer reads no slot back. |
 | [sharing-the-stores-reads](sharing-the-stores-reads.md) | Polls share commits, and writers check witnesses. |
 | [whole-fleet](whole-fleet.md) | Why two shift changes of 40,000 clients missed their targets. |
 | [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |
@@ -150,10 +151,16 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 ## Release 0.5.0
 
 - [Listing conflicts](listing-conflicts.md)
+- [Files, named by their hash](files.md)
 - [Repairing a store from a backup](repair-from-a-backup.md)
 - [Searching by bit planes](bit-planes.md)
 - [Full codes under a memory cap](codes-under-a-cap.md)
+- [Outlines](outlines.md)
+- [Where a search's time goes](where-a-searchs-time-goes.md)
 - [The kernels for bit planes](plane-kernels.md)
 - [How many disagreements a test by planes allows](plane-table.md)
+- [Spreading the planes' risk](spreading-the-planes-risk.md)
+- [Planes on a slow core](planes-on-a-slow-core.md)
 - [Seats and appointments](seats-and-appointments.md)
 - [The first runs of 40,000 clients on one machine](forty-thousand-on-one-machine.md)
+- [The whole fleet across machines, and what its driver costs](the-fleet-across-machines.md)

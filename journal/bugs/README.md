@@ -660,7 +660,10 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A setting hid a lost slot, and a whole restore then revived its delete](setting-hides-a-lost-slot.md)
 - [Open: a fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
-- [Open: a held capture that was never confirmed takes the backup's mode](open-unanswered-held-capture.md)
+- [A held capture that was never confirmed took the backup's mode](unanswered-held-capture.md)
+- [An old tablet's fast calendar undid a delete after a lossy restore](fast-old-tablets-resend-undid-a-delete.md)
+- [Open: resends undo the writes of a rebooted snapshot from before the nodes' upgrade](open-old-nodes-rebooted-snapshot.md)
+- [Open: a snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
 - [A folder `year=null` made text of the other years](partition-of-nulls-made-text.md)
 - [Python read the values under an array's mask](python-ignored-masks.md)
 - [Shared captures were held when they were sent again](resent-shared-captures-were-held.md)
@@ -708,12 +711,12 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [After a lossy restore, a token could share in a region that was set to hold](false-resend-is-shared.md)
 - [A heading that looks like an id hides a missing last id](heading-like-an-id.md)
 - [Recall was just under 0.95 behind a hundred hidden hits in a large region](hidden-hits-in-a-large-region.md)
-- [A slot that a lapsed update had sent lands in the restored backup](open-lapsed-updates-slot-lands-late.md)
-- [A lost newest edition forks a tablet that was seeded with it](open-lost-edition-forks-a-seeded-tablet.md)
+- [A slot that a lapsed update had sent landed in the restored backup](lapsed-updates-slot-lands-late.md)
+- [A lost newest edition forked a tablet that was seeded with it](lost-edition-forks-a-seeded-tablet.md)
 - [A lost edition and a lost blob silently undo a confirmed rollback](lost-edition-undoes-a-rollback.md)
 - [A lost newest floor stops the feed, promotions and backups](lost-floor.md)
 - [Lost objects that were put back after a revocation left no known way out](lost-objects-added-after-a-revocation.md)
-- [After a restore, a promotion by cursor shares an old tablet's replacement](open-promotion-by-cursor.md)
+- [After a restore, a promotion by cursor shared an old tablet's replacement](promotion-by-cursor.md)
 - [A new tablet's capture keeps it from downloading while the store only reads](open-unsent-capture-stops-downloads.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
@@ -742,7 +745,8 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [The commands can't promote a capture that a late one follows](commands-cannot-promote-a-followed-capture.md)
 - [A correction loses once a fast store's times have come](fast-stores-times-have-come.md)
 - [An export of a feed with a corrected capture can't be imported](feed-export-with-a-correction.md)
-- [A full tablet doesn't get a held capture back from a rollback that it hears of late](open-full-disk-drops-an-ended-capture.md)
+- [A full tablet didn't get a held capture back from a rollback that it had no room to hear of](full-disk-drops-an-ended-capture.md)
+- [Open: captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
 - [Promoting a capture that a restore carried over shares its replacement](promotion-of-an-overtaken-capture.md)
 - [Resends undid a snapshot's own writes](resends-undo-a-snapshots-writes.md)
 - [A partition's decimals became text if one was zero](partition-of-decimals-became-text.md)
@@ -774,10 +778,11 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A first search in the background fixed the helpers for good](first-search-fixed-the-helpers.md)
 - [One sync at a node of 0.4.0 ended a tablet's questions](old-nodes-ended-a-tablets-questions.md)
 - [Open: saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
-- [Open: very weak directions lose recall in a region that upserts fill](open-weak-directions-by-upserts.md)
+- [Very weak directions lost recall in a region that upserts filled](weak-directions-by-upserts.md)
 - [A repair brought erased records back in silence](repair-brought-back-erased-records.md)
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
-- [Queries that share an offset lose recall among records on a line](open-shared-offset-on-a-line.md)
+- [Queries that shared an offset lost recall among records on a line](shared-offset-on-a-line.md)
 - [The second bit lost recall far from the origin](second-bit-far-from-the-origin.md)
+- [Planes were doubled in a download](planes-doubled-in-a-download.md)
 - [Writes were confirmed behind a damaged last slot](confirmed-behind-a-damaged-last-slot.md)
 - [A tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)

@@ -1,9 +1,11 @@
-# Overloaded nodes take minutes to reach their capacity
+# Overloaded nodes take over a minute to reach their capacity
 
-**How it shows.** At five times their capacity, [two nodes](../seats-and-appointments.md#on-real-processes) confirmed an eighth of it in the first minute, and all of it from 90 s on. Later it fell by half. Tablets of 0.4.0 got 70% at best.
+**How it shows.** With 8,000 clients on one core, which is about five times its capacity, two nodes confirmed 1 to 7 MB/s for the first 70 s, and 10 MB/s in the next ten. No poll was refused.
+At two and a half times their capacity, tablets of 0.4.0 stored 16% less in 80 s than on nodes of 0.4.0. They stored as much from 40 s on. [The journal](../the-start-of-a-shift-change.md#on-real-processes) has the runs.
 
-**Cause.** The first minutes go to handshakes, surveys and downloads, which need no seat. The later fall is not explained. A tablet of 0.4.0 takes each refusal for a poor link, and sends short uploads.
+**Cause.** Handshakes, surveys, polls and first refusals come before captures, and cost a node about 7 ms for each tablet, or nine seconds of its uploads. At five times the capacity that is most of the minute.
+A tablet of 0.4.0 costs more, as it probes while it waits and takes each refusal for a poor link.
 
-**What was tried.** Seats ended the refusals of polls, and the handshakes that were spent on those. With no queue of handshakes, or with a shorter one, less was confirmed.
+**Leads.** Make a survey and a first poll cheaper. Give the appointment in the survey's reply, which saves a refused upload. Keep a waiting tablet from giving up its hello every 5 to 10 s.
 
-**Test.** None. It is a ratio of real processor time, so only runs on cores of their own can show a fix.
+**Test,** expected to fail: `nine_tenths_of_the_capacity_is_confirmed_after_a_minute_of_costly_arrivals`, in the model of seats. No test has tablets of 0.4.0.

@@ -264,15 +264,15 @@ async fn the_seats_that_a_burst_of_other_work_has_cost_are_soon_filled_again() {
     assert!(node.refusals > 0 && node.run(10).await > 0.9 * 2500.0);
 }
 
-/// What a node confirms in the ten seconds up to `until_s`, as a share of its capacity. Five times that
-/// arrive as fast as it takes them, each with its polls too.
-async fn share_under_overload(until_s: u32) -> f64 {
+/// What a node confirms in the last ten seconds of a minute, as a share of its capacity. Five times that
+/// arrive as fast as it takes them, each at this cost in all.
+async fn share_after_a_minute_of_overload(arrival_cost: f64) -> f64 {
     let (mut node, mut confirmed) = (Model::new(Bottleneck::Processors, 1000), Vec::new());
-    for _ in 0..until_s {
+    for _ in 0..60 {
         let is_behind = node.queue.iter().map(|(cost, _)| cost).sum::<f64>() > 2.0 * node.capacity;
         let arrivals = (5000 - node.tablets.len()).min(if is_behind { 80 } else { 200 });
         node.add(arrivals);
-        (0..arrivals).for_each(|_| node.spend(2.0));
+        (0..arrivals).for_each(|_| node.spend(arrival_cost - ARRIVAL_COST));
         confirmed.push(node.run(1).await / node.capacity);
     }
     confirmed.iter().rev().take(10).sum::<f64>() / 10.0
@@ -280,5 +280,12 @@ async fn share_under_overload(until_s: u32) -> f64 {
 
 #[tokio::test(start_paused = true)]
 async fn nine_tenths_of_the_capacity_is_confirmed_a_minute_after_five_times_it_began_to_arrive() {
-    assert!(share_under_overload(60).await >= 0.9);
+    assert!(share_after_a_minute_of_overload(5.0).await >= 0.9);
+}
+
+/// A known bug. This is what an arrival costs a real node, and those alone fill 45 s of the minute.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it confirms too little")]
+async fn nine_tenths_of_the_capacity_is_confirmed_after_a_minute_of_costly_arrivals() {
+    assert!(share_after_a_minute_of_overload(9.0).await >= 0.9, "it confirms too little");
 }

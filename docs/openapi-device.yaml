@@ -297,6 +297,27 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/seed:
+    post:
+      summary: Installs a file from `cellsync bundle`, while searches go on
+      description: |
+        Downloads wait meanwhile. If the bundle's region isn't the device's, it first asks the cloud
+        whether the device has moved. It stops if the connection closes, and keeps what it has done.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [bundle]
+              properties:
+                bundle: {type: string, description: "The file's path, on the device."}
+            example: {bundle: north.bundle}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/sync:
     post:
       summary: Answers once earlier writes are confirmed, and the cloud's writes are searchable

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks that one `pip install` gives both the Python package and the native command, and has them
-# do real work outside the checkout: the demo, and the Python example with its 90 MB model.
+# do real work outside the checkout: the demo, and the Python examples with their 270 MB of models.
 #
 # With --all, it also installs the last commit from its git URL and from built packages, with pip
 # and with cargo. That takes four more release builds, so do it before a release.
@@ -16,7 +16,9 @@ try_pip() {
     "$1/bin/pip" install --quiet "$2" -r "$checkout/examples/requirements.txt"
     [ "$(head -c 4 "$1/bin/cellsync")" = "$(printf '\177ELF')" ] || { echo "pip gave no native command" >&2; exit 1; }
     "$1/bin/cellsync" demo
-    PATH="$work/$1/bin:$PATH" python "$checkout/examples/manual_search.py"
+    for example in manual_search inspection change_the_model; do
+        PATH="$work/$1/bin:$PATH" python "$checkout/examples/$example.py"
+    done
 }
 
 # This reuses the checkout's release build.

@@ -18,6 +18,8 @@ export CELLSYNC_URL
 printf '%s\n' '{"id": "valve", "vector": [1, 0, 0]}' '{"id": "pump", "vector": [0, 1, 0]}' \
     > "$work/plant.jsonl"
 "$cellsync" import --region plant "$work/plant.jsonl"
+export CELLSYNC_TEST_BUNDLE="$work/plant.bundle"
+"$cellsync" bundle --region plant "$CELLSYNC_TEST_BUNDLE"
 CELLSYNC_TOKEN=$("$cellsync" enroll tablet --region plant) "$@" "$work/tablet"
 "$cellsync" export --region plant "$work/export.jsonl"
 grep -F '"id":"tablet/leak","vector":[0.1,0.2,0.9]' "$work/export.jsonl"

@@ -149,6 +149,17 @@ CellsyncCode cellsync_sync(const CellsyncDevice *device,
                            void *context,
                            char **answer);
 
+// Installs the file `bundle` from `cellsync bundle`, while searches, adds and uploads go on.
+//
+// If its region isn't the device's, it first asks the cloud whether the device has moved.
+// `cancellation` may be NULL. The watcher runs on the calling thread. The answer is the status.
+CellsyncCode cellsync_seed(const CellsyncDevice *device,
+                           const char *bundle,
+                           const CellsyncCancellation *cancellation,
+                           CellsyncWatcher watcher,
+                           void *context,
+                           char **answer);
+
 // Says how the device stands: `versions`, `count`, `pending`, `complete`, `last_error` and more.
 CellsyncCode cellsync_status(const CellsyncDevice *device, char **answer);
 

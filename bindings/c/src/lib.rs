@@ -17,7 +17,9 @@ mod requests;
 use std::ffi::{c_char, c_void};
 use std::ptr::null_mut;
 
-use cellsync::{Device, Like, ListRequest, Options, Result, SearchRequest, SyncRequest};
+use cellsync::{
+    Device, Like, ListRequest, Options, Result, SearchRequest, SyncOptions, SyncRequest,
+};
 use serde_json::json;
 
 use answer::{CellsyncCode, respond};
@@ -209,6 +211,32 @@ pub unsafe extern "C" fn cellsync_sync(
             }
             let sync = if request.files { Device::sync_files } else { Device::sync_with };
             sync(required(device)?, options)
+        })
+    }
+}
+
+/// Installs the file `bundle` from `cellsync bundle`, while searches, adds and uploads go on.
+///
+/// If its region isn't the device's, it first asks the cloud whether the device has moved.
+/// `cancellation` may be NULL. The watcher runs on the calling thread. The answer is the status.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn cellsync_seed(
+    device: Option<&CellsyncDevice>,
+    bundle: *const c_char,
+    cancellation: Option<&CellsyncCancellation>,
+    watcher: CellsyncWatcher,
+    context: *mut c_void,
+    answer: *mut *mut c_char,
+) -> CellsyncCode {
+    // SAFETY: the caller keeps the header's rules.
+    unsafe {
+        respond(answer, || {
+            let options = SyncOptions {
+                cancel: cancellation.map(|it| it.0.clone()).unwrap_or_default(),
+                watcher: watcher_of(watcher, context),
+                ..SyncOptions::default()
+            };
+            required(device)?.seed_with(text("bundle", bundle)?, options)
         })
     }
 }

@@ -97,9 +97,16 @@ static void sync_and_search(const CellsyncDevice *device) {
     CellsyncCancellation *cancelled = cellsync_cancellation_new();
     cellsync_cancel(cancelled);
     EXPECT(STOPPED, "cancelled", cellsync_sync(device, NULL, cancelled, NULL, NULL, &answer));
+    const char *bundle = getenv("CELLSYNC_TEST_BUNDLE");
+    EXPECT(STOPPED, "cancelled", cellsync_seed(device, bundle, cancelled, NULL, NULL, &answer));
     cellsync_cancellation_free(cancelled);
 
     uint64_t count = 0;
+    EXPECT(INVALID, "bundle: must not be NULL", cellsync_seed(device, NULL, NULL, NULL, NULL, &answer));
+    EXPECT(INVALID, "unusable", cellsync_seed(device, "no such bundle", NULL, NULL, NULL, &answer));
+    EXPECT(OK, "\"count\":3,", cellsync_seed(device, bundle, NULL, keep_count, &count, &answer));
+    CHECK(count == 3);
+    count = 0;
     EXPECT(OK, "\"count\":3,\"pending\":0", cellsync_sync(device, NULL, NULL, keep_count, &count, &answer));
     CHECK(count == 3);
 

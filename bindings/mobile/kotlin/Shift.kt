@@ -75,6 +75,8 @@ fun main(args: Array<String>) {
                 last = progress
             }
         }
+        refused<CellsyncException.Invalid> { device.seed("no such bundle") }
+        check(device.seed(System.getenv("CELLSYNC_TEST_BUNDLE")).count == 3uL)
         val status = device.sync(MINUTE, watcher = watcher)
         check(status.pending == 0uL && status.count == 3uL && status.complete) { status }
         check(status.lastSyncMs != null && !status.revoked) { status }

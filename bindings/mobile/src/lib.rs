@@ -190,6 +190,23 @@ impl Device {
         Ok(if files { self.0.sync_files(options)? } else { self.0.sync_with(options)? }.into())
     }
 
+    /// Installs a file from `cellsync bundle`, while searches, adds and uploads go on. If its region
+    /// isn't the device's, it first asks the cloud whether the device has moved.
+    #[uniffi::method(default(cancellation = None, watcher = None))]
+    pub fn seed(
+        &self,
+        bundle: String,
+        cancellation: Option<Arc<Cancellation>>,
+        watcher: Option<Box<dyn SyncWatcher>>,
+    ) -> Result<Status> {
+        let options = SyncOptions {
+            cancel: cancellation.map(|it| it.0.clone()).unwrap_or_default(),
+            watcher: watcher.map(watcher_of),
+            ..SyncOptions::default()
+        };
+        Ok(self.0.seed_with(bundle, options)?.into())
+    }
+
     /// Stops background work and frees the folder now, rather than when the object is released.
     pub fn shut_down(&self) {
         self.0.close();

@@ -45,6 +45,10 @@ let exported = try exportCaptures(folder: folder, file: folder + ".jsonl")
 precondition(exported.captures == 1)
 
 let device = try Device.open(folder: folder, options: options)
+guard case .Invalid = refusal({ try device.seed(bundle: "no such bundle") })
+else { fatalError("a missing bundle is refused as invalid") }
+let seeded = try device.seed(bundle: environment["CELLSYNC_TEST_BUNDLE"]!)
+precondition(seeded.count == 3, "\(seeded)")
 let watcher = Watcher()
 let status = try device.sync(timeout: 60, watcher: watcher)
 precondition(status.pending == 0 && status.count == 3 && status.complete, "\(status)")

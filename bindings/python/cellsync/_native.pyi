@@ -160,6 +160,19 @@ class Device:
         goes on until every file is confirmed, and every wanted one has been asked for.
         """
 
+    def seed(
+        self,
+        bundle: _Path,
+        *,
+        progress: Callable[[Progress], object] | None = None,
+        cancel: Event | None = None,
+    ) -> Status:
+        """Install a file from `cellsync bundle`, while searches, adds and uploads go on.
+
+        If its region isn't the device's, it first asks the cloud whether the device has moved.
+        `cancel`, closing or a wipe makes it raise, and the next call goes on from there.
+        """
+
     def close(self) -> None:
         """Stop background work and free the folder. Nothing is lost without it."""
 

@@ -291,6 +291,20 @@ impl Device {
         crate::sync::sync(py, sync, options, progress, cancel).map(Status::from)
     }
 
+    /// Installs a file from `cellsync bundle`, while searches go on.
+    #[pyo3(signature = (bundle, *, progress=None, cancel=None))]
+    fn seed(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = path)] bundle: PathBuf,
+        progress: Option<Bound<'_, PyAny>>,
+        cancel: Option<Bound<'_, PyAny>>,
+    ) -> PyResult<Status> {
+        let device = self.own()?;
+        let seed = |options| device.seed_with(bundle, options);
+        crate::sync::sync(py, seed, SyncOptions::default(), progress, cancel).map(Status::from)
+    }
+
     /// Stops background work and frees the folder. Nothing is lost without it.
     fn close(&self, py: Python<'_>) {
         if let Ok(device) = self.own() {

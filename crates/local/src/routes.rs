@@ -3,6 +3,7 @@
 //! A search runs on the thread that read its request. Whatever may wait for the disk, or takes long
 //! to parse, moves to another thread, so it never holds a search up.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use cellsync::{
     Capture, Counted, Device, ErrorKind, ListRequest, MAX_TABLET_FILE_BYTES, Page, Record, Status,
-    SyncRequest,
+    SyncOptions, SyncRequest,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -59,6 +60,7 @@ pub fn device_router(device: Arc<Device>, key: Key) -> Router {
         .route("/v1/add", post(add))
         .route("/v1/delete", post(delete))
         .route("/v1/sync", post(sync))
+        .route("/v1/seed", post(seed))
         .route("/v1/status", get(status))
         .route("/v1/files", post(put_file))
         .route("/v1/files/want", post(want_files))
@@ -209,6 +211,17 @@ async fn sync(Allowed(local, request): Allowed) -> Answer<Status> {
         false => local.device.sync_async(options).await,
     };
     Ok(Json(outcome.map_err(api_error)?))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Seed {
+    bundle: PathBuf,
+}
+
+async fn seed(Allowed(local, request): Allowed) -> Answer<Status> {
+    let Seed { bundle } = parse(&read_body(request.into_body(), MAX_SEARCH_BYTES).await?)?;
+    Ok(Json(local.device.seed_async(&bundle, SyncOptions::default()).await.map_err(api_error)?))
 }
 
 async fn put_file(Allowed(local, request): Allowed) -> Answer<Value> {

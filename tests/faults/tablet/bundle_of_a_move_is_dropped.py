@@ -1,8 +1,8 @@
 """An operator moves a tablet, and the depot opens it with the new region's bundle, on a working
 link.
 
-The open refuses the bundle, since the tablet has yet to hear of the move, and nothing tries it
-again. The sync then downloads the whole region, and clears `last_error`. Right: "The next sync
+The open refuses the bundle, since the tablet has yet to hear of the move. Unless that is tried
+again, the sync downloads the whole region, and clears `last_error`. Right: "The next sync
 fetches only what has changed since" (docs/app-guide.md). CONTROL=1 first lets the tablet hear of
 the move, and opens it again.
 """

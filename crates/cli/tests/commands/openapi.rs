@@ -40,6 +40,9 @@ fn every_operation_answers_as_described() {
     let (site, document) = (Site::with_cloud(), document());
     site.cloud().call("PUT /v1/collection", json!({"dim": 2}));
     let tablet = site.tablet("t", &site.run("enroll tablet-1 --region north"), "");
+    site.write("north.jsonl", r#"{"id": "valve", "vector": [1, 0]}"#);
+    site.run("import --region north north.jsonl");
+    site.run("bundle --region north north.bundle");
     let ask = |route: &str, key, body: &Value| {
         request(&tablet.url, route, key, body.to_string()).unwrap()
     };

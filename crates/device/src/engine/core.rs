@@ -43,6 +43,10 @@ pub struct Core {
     pub confirming: Mutex<()>,
     /// How many awaited writes a sync's caller has been told of.
     pub told_awaited: Mutex<u64>,
+    /// Is told of each change of its regions.
+    pub reassigned: Notify,
+    /// Held while a bundle's file is installed.
+    pub seeding: Mutex<()>,
     /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep, and under the empty name with the journal's.
@@ -223,7 +227,9 @@ impl Tablet for Core {
         self.show_news();
         drop(writes);
         context.upkeep_is_due.notify_one();
-        if drop_first { Ok(self.leave_former()?) } else { Ok(()) }
+        let left = if drop_first { self.leave_former() } else { Ok(()) };
+        self.reassigned.notify_waiters();
+        Ok(left?)
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {

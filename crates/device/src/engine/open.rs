@@ -158,6 +158,8 @@ pub fn open(
         delete_stream: Mutex::new(delete_stream),
         confirming: Mutex::default(),
         told_awaited: Mutex::default(),
+        reassigned: Default::default(),
+        seeding: Mutex::default(),
         seed_error: Mutex::default(),
         upkeep_errors: Mutex::default(),
         wipe_error: Mutex::default(),

@@ -1,66 +1,166 @@
 //! A first download from a file.
 
 use std::error::Error as _;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use cellsync_host::{Advice, Disk};
 use cellsync_replica::{Bundle, BundleHead, Provenance};
 use pollster::block_on;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::{Core, Engine, status};
 use crate::region::Region;
 use crate::saved_state::Access;
 use crate::table::{HomeFacts, Reread};
 use crate::view::RegionView;
-use crate::{Error, Result, Watcher};
+use crate::{Error, Result, Status, SyncOptions, Watcher};
 
 impl Engine {
     /// Seeds from a file, as [`crate::Device::open`] does with [`crate::Options::seed`]. A failure
     /// stands only if the folder has never been used, and otherwise shows in `last_error`.
     pub fn seed_from(&self, disk: &dyn Disk, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
-        self.tolerate_seed(self.install_file(disk, path, watcher))
+        self.tolerate_seed(install_file(&self.core, disk, path, watcher, &CancellationToken::new()))
     }
 
-    fn install_file(&self, disk: &dyn Disk, path: &Path, watcher: Option<&Watcher>) -> Result<()> {
-        let unusable = |error: &dyn std::error::Error| {
-            Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
+    /// See [`crate::Device::seed_with`]. Syncs may run beside it.
+    pub async fn seed_in_turn(
+        &self,
+        disk: Arc<dyn Disk>,
+        path: PathBuf,
+        options: SyncOptions,
+    ) -> Result<Status> {
+        let SyncOptions { timeout, cancel, watcher, .. } = options;
+        let seeded = async {
+            let (stick, file) = (disk.clone(), path.clone());
+            let head = self.core.context.host.offload(move || open_file(&*stick, &file));
+            let region = head.await?.0.region;
+            self.install_in_turn(&region, disk, path, watcher).await
         };
-        let file = disk.open_to_read(path).map_err(|error| unusable(&error))?;
-        let bytes =
-            file.size().and_then(|size| file.map(0..size)).map_err(|error| unusable(&error))?;
-        let unsound = |error: cellsync_replica::Error| unusable(error.source().unwrap_or(&error));
-        // Checking a whole bundle takes seconds, which an app that always names one would pay each time.
-        let BundleHead { collection, region, manifest } =
-            BundleHead::of(&bytes).map_err(unsound)?;
-        let held = self.status().versions.get(&region).copied();
-        if collection == *self.collection() && held >= Some(manifest.version) {
-            return Ok(());
+        tokio::select! {
+            biased;
+            () = cancel.cancelled() => Err(Error::Cancelled),
+            outcome = seeded => outcome.map(|()| self.status()),
+            () = sleep(timeout.unwrap_or(Duration::MAX)) => Err(Error::Timeout { cause: None }),
         }
-        let size = bytes.len() as u64;
-        block_on(self.seed_watched(&Bundle::open(bytes).map_err(unsound)?, watcher))?;
-        drop(file);
-        // Now that nothing maps it, its pages can make way for the index's. The stick may be out by now.
-        if let Ok(file) = disk.open_to_read(path) {
-            file.advise(0..size, Advice::Passed);
-        }
-        Ok(())
     }
+
+    /// If a bundle is of a region that isn't the device's, the work of installing it once the device
+    /// hears that it has been moved there. That comes before any download of the region.
+    pub fn seed_after_move(
+        &self,
+        disk: Arc<dyn Disk>,
+        path: PathBuf,
+    ) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let (engine, region) = (self.clone(), open_file(&*disk, &path).ok()?.0.region);
+        assigned(&self.core, &region).is_none().then_some(async move {
+            loop {
+                let moved = engine.core.reassigned.notified();
+                if assigned(&engine.core, &region).is_some() {
+                    break;
+                }
+                moved.await;
+            }
+            _ = engine.tolerate_seed(engine.install_in_turn(&region, disk, path, None).await);
+        })
+    }
+
+    async fn install_in_turn(
+        &self,
+        region: &str,
+        disk: Arc<dyn Disk>,
+        path: PathBuf,
+        watcher: Option<Watcher>,
+    ) -> Result<()> {
+        let install = move |core: &Core, stop: &CancellationToken| {
+            if is_wiped(core) {
+                let cause = "it was revoked, and the device has been wiped";
+                return Err(Error::Unauthorized(cause.into()));
+            }
+            install_file(core, &*disk, &path, watcher.as_ref(), stop)
+                .inspect(|()| *core.seed_error.lock() = None)
+        };
+        match &self.syncer {
+            Some(syncer) => {
+                Ok(syncer.seed(region, move |core, stop| Ok(install(core, stop)?)).await?)
+            }
+            None => {
+                let stop = CancellationToken::new();
+                let _stop_if_dropped = stop.clone().drop_guard();
+                self.offload(move |core| install(core, &stop)).await
+            }
+        }
+    }
+}
+
+fn is_wiped(core: &Core) -> bool {
+    matches!(core.saved.lock().access, Access::Wiping | Access::Wiped)
+}
+
+fn assigned(core: &Core, name: &str) -> Option<Arc<Region>> {
+    core.regions.load().assigned().iter().find(|region| *region.name == *name).cloned()
+}
+
+fn unusable(path: &Path, error: &dyn std::error::Error) -> Error {
+    Error::Invalid(format!("the bundle {} is unusable: {error}", path.display()))
+}
+
+fn unsound(path: &Path, error: &cellsync_replica::Error) -> Error {
+    unusable(path, error.source().unwrap_or(error))
+}
+
+/// Maps a bundle, and checks only its head.
+fn open_file(disk: &dyn Disk, path: &Path) -> Result<(BundleHead, Bytes)> {
+    let mapped = disk.open_to_read(path).and_then(|file| file.map(0..file.size()?));
+    let bytes = mapped.map_err(|error| unusable(path, &error))?;
+    Ok((BundleHead::of(&bytes).map_err(|error| unsound(path, &error))?, bytes))
+}
+
+fn install_file(
+    core: &Core,
+    disk: &dyn Disk,
+    path: &Path,
+    watcher: Option<&Watcher>,
+    stop: &CancellationToken,
+) -> Result<()> {
+    let _seeding = core.seeding.lock();
+    // Checking a whole bundle takes seconds, which an app that always names one would pay each time.
+    let (BundleHead { collection, region, manifest }, bytes) = open_file(disk, path)?;
+    let held = core.context.view.load().versions.get(&region).copied();
+    if collection == core.context.collection && held >= Some(manifest.version) {
+        return Ok(());
+    }
+    let size = bytes.len() as u64;
+    let bundle = Bundle::open(bytes).map_err(|error| unsound(path, &error))?;
+    block_on(seed(core, &bundle, watcher, stop))?;
+    drop(bundle);
+    // Now that nothing maps it, its pages can make way for the index's. The stick may be out by now.
+    if let Ok(file) = disk.open_to_read(path) {
+        file.advise(0..size, Advice::Passed);
+    }
+    Ok(())
 }
 
 /// Installs a bundle.
 ///
 /// A region whose writes may have reached the cloud needs receipts that a bundle lacks: it is seeded
 /// only if it has no version yet or an empty one, and claims one only after its next sync.
-pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Result<()> {
-    if matches!(core.saved.lock().access, Access::Wiping | Access::Wiped) {
+pub async fn seed(
+    core: &Core,
+    bundle: &Bundle,
+    watcher: Option<&Watcher>,
+    stop: &CancellationToken,
+) -> Result<()> {
+    if is_wiped(core) {
         return Ok(());
     }
     if bundle.collection() != &core.context.collection {
         return Err(Error::Mismatch("the bundle is of another collection".into()));
     }
-    let regions = core.regions.load_full();
-    let Some(region) = regions.assigned().iter().find(|region| *region.name == *bundle.region())
-    else {
+    let Some(region) = &assigned(core, bundle.region()) else {
         let name = bundle.region();
         return Err(Error::Mismatch(format!(
             "the bundle is of region {name}, which is not this device's"
@@ -104,10 +204,10 @@ pub async fn seed(core: &Core, bundle: &Bundle, watcher: Option<&Watcher>) -> Re
         core.context.table.lock().heard.edit().note_origin(bundle.region(), origin);
     }
     region.save_journal_if_room()?;
-    if install_bundle(core, region, bundle, has_receipts, watcher).await?.is_err() {
+    if install_bundle(core, region, bundle, has_receipts, watcher, stop).await?.is_err() {
         // That try has found any damage in the replica, and thrown away what was staged.
         region.cursor()?;
-        install_bundle(core, region, bundle, has_receipts, watcher).await??;
+        install_bundle(core, region, bundle, has_receipts, watcher, stop).await??;
     }
     if has_receipts && receipts_through < version && cloud_has_receipts(core, bundle) == Some(true)
     {
@@ -171,15 +271,18 @@ async fn install_bundle(
     bundle: &Bundle,
     has_receipts: bool,
     watcher: Option<&Watcher>,
+    stop: &CancellationToken,
 ) -> Result<cellsync_replica::Result<()>> {
+    let may_go_on =
+        || if stop.is_cancelled() { Err(Error::Cancelled) } else { core.context.reserve.admit(0) };
     // Once it has begun, the next sync goes on with its comparison.
-    core.context.reserve.admit(0)?;
+    may_go_on()?;
     let step = bundle.step();
     let mut download = region.begin(step.clone())?;
     let tell_watcher = || watcher.inspect(|watcher| watcher(status::progress(core)));
     tell_watcher();
     loop {
-        core.context.reserve.admit(0)?;
+        may_go_on()?;
         let part = match download.next(bundle).await {
             Ok(part) => part,
             Err(error) => return Ok(Err(error)),

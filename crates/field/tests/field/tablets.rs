@@ -14,6 +14,7 @@ mod passed;
 mod read_errors;
 mod reused;
 mod room;
+mod seeding;
 mod stuck;
 mod unreadable;
 mod unwritable;

@@ -1,10 +1,10 @@
-//! Seeding from a file on a stick, by the call that `Device::open` makes.
+//! Seeding from a file on a stick, by the calls that `Device::open` and `Device::seed` make.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use cellsync::{Engine, Error};
+use cellsync::{Engine, Error, SyncOptions};
 use cellsync_host::{Disk, MemoryDisk};
 use cellsync_replica::BundleHead;
 
@@ -53,6 +53,25 @@ impl Tablet {
             && self.acknowledged.values().all(|&version| version == 0);
         // Then nothing is at stake, and the app does without the bundle.
         ensure!(has_reason && is_unused, "{} doesn't open: {error}", self.name);
+        Ok(())
+    }
+
+    /// Offers its bundle while its loops run. The checks of its view and its writes judge the result.
+    pub(super) async fn seed_while_open(&mut self, engine: &Engine) -> Result<()> {
+        let Some(bundle) = &self.bundle else { return Ok(()) };
+        let BundleHead { region, manifest, .. } = BundleHead::of(bundle)?;
+        let (sim, (stick, is_sound)) = (self.world.sim.clone(), self.stick(bundle)?);
+        self.seeded.insert((region.clone(), manifest.version));
+        self.world.model(&region).given_old_replica(&self.name);
+        let before = engine.status().versions;
+        let options = SyncOptions::within(sim.millis(10..5000));
+        match engine.seed_in_turn(stick, FILE.into(), options).await {
+            Ok(after) if after.versions != before => sim.record(Fault::Seeded),
+            Err(Error::Invalid(cause)) => {
+                ensure!(!is_sound, "{} can't take its bundle: {cause}", self.name);
+            }
+            _ => {}
+        }
         Ok(())
     }
 

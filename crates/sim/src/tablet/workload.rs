@@ -40,8 +40,11 @@ impl Tablet {
                 13 if sim.plans(Fault::Seeded, 0.3) => {
                     let region = sim.pick(&self.regions).context("a tablet has a region")?;
                     self.bundle = Admin(self.world.clone()).bundle(region).await?;
-                    self.stop();
-                    continue;
+                    if sim.chance(0.5) {
+                        self.stop();
+                        continue;
+                    }
+                    self.seed_while_open(&engine).await?;
                 }
                 17 if sim.allows(Fault::KeyReused) => self.add_again(&engine)?,
                 14..17 => self.cross_check(&engine).and_then(|()| self.check_queries(&engine))?,

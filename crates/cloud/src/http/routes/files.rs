@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
 
-use super::{ADMIN, Need, READ, Route, RouteBuilder, Table};
+use super::{ADMIN, Need, READ, REVIEW, Route, RouteBuilder, Table};
 use crate::http::files::{self, Files};
 
 pub(super) fn table(serve: &RouteBuilder, store: Files) -> Table {
@@ -17,7 +17,7 @@ pub(super) fn table(serve: &RouteBuilder, store: Files) -> Table {
         ("/v1/regions/{region}/files", serve.here(ADMIN, post(files::put))),
         ("/v1/regions/{region}/files?after&limit", read(get(files::list))),
         ("/v1/regions/{region}/files/{file}", read(get(files::get))),
-        ("/v1/regions/{region}/files/share", serve.here(ADMIN, post(files::share))),
+        ("/v1/regions/{region}/files/share", serve.here(REVIEW, post(files::share))),
         ("/v1/regions/{region}/files/delete", serve.long(serve.here(ADMIN, post(files::delete)))),
         ("/sync/v1/regions/{region}/files", serve.naming_writer(tablets(get(files::welcome)))),
         ("/sync/v1/regions/{region}/files/{file}", tablets(get(files::piece))),

@@ -151,6 +151,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 ## Release 0.5.0
 
 - [Listing conflicts](listing-conflicts.md)
+- [Seeding an open device, and changing the model](seeding-an-open-device.md)
 - [Files, named by their hash](files.md)
 - [Repairing a store from a backup](repair-from-a-backup.md)
 - [Searching by bit planes](bit-planes.md)

@@ -150,6 +150,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [`get` gave another region's record](get-gave-another-regions-record.md)
 - [A bundle gave a version to a tablet that had forgotten its uploads](bundle-and-forgotten-uploads.md)
 - [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
+- [The bundle of a move was dropped](bundle-of-a-move-was-dropped.md)
 - [A bundle from a restore drill took over a live tablet](bundle-of-a-drill.md)
 - [A bundle that was resumed on another release was corrupt](bundle-resumed-on-another-release.md)
 - [A sync went over its byte budget](byte-budget-overshot.md)

@@ -91,6 +91,13 @@ impl Device {
             .on_thread_start(lower_priority)
             .build()?;
         let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
+        for path in options.seed.iter().chain(&options.more_seeds) {
+            // The app may change its working directory.
+            let path = std::path::absolute(path).unwrap_or_else(|_| path.clone());
+            if let Some(seeding) = engine.seed_after_move(Arc::new(RealDisk), path) {
+                runtime.spawn(seeding);
+            }
+        }
         runtime.spawn(supervise(engine.clone(), |engine| engine.maintain_forever().boxed()));
         runtime.spawn(supervise(engine.clone(), |engine| trim_heap_forever(engine).boxed()));
         if options.auto_sync {
@@ -219,10 +226,32 @@ impl Device {
         self.run_sync(options, |engine, options| engine.sync_files(options).boxed()).await
     }
 
+    /// Installs a file from `cellsync bundle`, while searches, adds and uploads go on and downloads
+    /// wait. If its region isn't the device's, it first asks the cloud whether the device has moved.
+    ///
+    /// Closing or a wipe stops it. What it has installed stays, for the next call or sync to finish.
+    pub fn seed(&self, bundle: impl AsRef<Path>) -> Result<Status> {
+        self.seed_with(bundle, SyncOptions::default())
+    }
+
+    /// A seeding that can be cancelled, timed and watched as a sync can. It has no use for `max_bytes`.
+    pub fn seed_with(&self, bundle: impl AsRef<Path>, options: SyncOptions) -> Result<Status> {
+        block_on(tokio::task::unconstrained(self.seed_async(bundle.as_ref(), options)))
+    }
+
+    /// [`Device::seed_with`] for any async runtime. It stops if the future is dropped.
+    pub async fn seed_async(&self, bundle: &Path, options: SyncOptions) -> Result<Status> {
+        let path = bundle.to_owned();
+        self.run_sync(options, |engine, options| {
+            engine.seed_in_turn(Arc::new(RealDisk), path, options).boxed()
+        })
+        .await
+    }
+
     async fn run_sync(
         &self,
         mut options: SyncOptions,
-        sync: fn(&Engine, SyncOptions) -> BoxFuture<'_, Result<Status>>,
+        sync: impl FnOnce(&Engine, SyncOptions) -> BoxFuture<'_, Result<Status>> + Send + 'static,
     ) -> Result<Status> {
         // On the device's own thread, a watcher that closes or syncs would wait for itself.
         // Only the newest report waits for it, so that a slow one can't fall ever further behind.

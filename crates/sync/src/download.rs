@@ -1,5 +1,7 @@
 //! Polling a region, and taking the step that the cloud names.
 
+mod seeding;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -167,9 +169,14 @@ impl<T: Tablet> Syncer<T> {
         if self.gives_way_to_first_records(&mut turn, region, given_up) {
             return Ok(Outcome { must_wait: true, ..Outcome::default() });
         }
-        turn.lane().wait(self.link.ready_for_downloads()).await;
-        let began = Instant::now();
-        let mut outcome = self.download_in(&mut turn, region, held).await;
+        let (began, mut outcome) = tokio::select! {
+            biased;
+            ended = async {
+                turn.lane().wait(self.link.ready_for_downloads()).await;
+                (Instant::now(), self.download_in(&mut turn, region, held).await)
+            } => ended,
+            () = self.seeding_waits.notified() => return Ok(Outcome::default()),
+        };
         let first = turn.first_records(region);
         if let Err(failure) = &outcome
             && let Some(order) = self.order_after(region, failure, began, first, budget).await

@@ -130,6 +130,8 @@ pub struct Syncer<T: Tablet> {
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
+    /// Has a download give its turn to a seeding.
+    pub(crate) seeding_waits: Notify,
     /// Ends the loops' pauses, once an attempt has succeeded after a failure.
     mended: Notify,
     shared_backoffs: Mutex<SharedBackoffs>,
@@ -203,6 +205,7 @@ impl<T: Tablet> Syncer<T> {
             hold_length: Mutex::default(),
             mended: Notify::new(),
             changed: Notify::new(),
+            seeding_waits: Notify::new(),
             shared_backoffs: Mutex::default(),
             errors: Mutex::default(),
             stuck: Mutex::default(),

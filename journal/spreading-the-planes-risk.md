@@ -47,3 +47,4 @@ Two far rounds are in commit `5b723189`. They saved 0.9 MB for one generated kin
 `tests/plane_risk.rs` holds five tables to their risks under the product's rotation, with both dithers, and checks the largest-allowance rule. `sieve.rs` checks the rivals for each `k` up to 100.
 Only a large index spreads its risk, so the test of the whole is ignored by default. It plants 1, 3, 6 and 10 far hits just past their rivals among 700,000 rows, and the planes lost at most 0.001. That run had an `r` of 0.2%.
 Groups leave so much slack that it would miss a small error in the leads.
+Among 2M generated rows and with the final risks, ten far hits that barely beat ten near ones had a recall of 0.998.

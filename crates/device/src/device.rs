@@ -13,8 +13,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
+use cellsync_host::files::insist;
 use cellsync_host::{
-    Host, RealDisk, WholeFile, block_sigpipe, lower_priority, with_default_floats,
+    Disk, Host, RealDisk, WholeFile, block_sigpipe, is_unreadable, lower_priority,
+    with_default_floats,
 };
 use cellsync_protocol::Collection;
 use cellsync_protocol::json_text::names_other_format;
@@ -76,8 +78,16 @@ impl Device {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         // No search can run before this returns, so seeding and recovery get every core, at the
         // caller's own priority.
-        let urgent = Some(pool(cores, || {})?);
-        let engine = Engine::open_with(Host::real(), transport, dir, &options, urgent)?;
+        let open = |host| {
+            Engine::open_with(host, transport.clone(), dir, &options, Some(pool(cores, || {})?))
+        };
+        let engine = open(Host::real()).or_else(|error| {
+            if !has_disk_stopped(&error, dir) {
+                return Err(error);
+            }
+            tracing::warn!(%error, "the disk fails every change, so this open only reads");
+            open(Host::real().read_only()).or(Err(error))
+        })?;
         for path in options.seed.iter().chain(&options.more_seeds) {
             engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
@@ -251,6 +261,13 @@ impl Device {
         file.finish()?;
         Ok(exported)
     }
+}
+
+/// Whether an open has failed because the file system has stopped. After a fault f2fs doesn't turn
+/// read-only as others do, but answers each change and each sync with EIO until it is mounted anew.
+fn has_disk_stopped(error: &Error, dir: &Path) -> bool {
+    matches!(error, Error::Io(error) if is_unreadable(error))
+        && insist(|| RealDisk.sync_dir(dir)).is_err_and(|error| is_unreadable(&error))
 }
 
 impl Drop for Device {

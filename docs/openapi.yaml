@@ -20,7 +20,7 @@ security:
 paths:
   /healthz:
     get:
-      summary: Answers 200 while the node can reach the store, and 503 while it can't or while it stands aside
+      summary: Answers 200 while the node can read the store, and 503 while it can't, stands aside, or can't write as others do
       security: []
       responses:
         "200": {$ref: "#/components/responses/Done"}

@@ -16,7 +16,7 @@ mod status;
 mod stream;
 
 pub use audit::*;
-pub use client::{Client, ClientError, client_builder, http_client};
+pub use client::{Client, ClientError, client_builder, http_client, with_authorities};
 pub use devices::*;
 pub use feed::*;
 pub use import::*;

@@ -30,8 +30,13 @@ pub(super) struct Span {
 }
 
 impl Publication {
-    /// Makes sure that the store has one pack for `span`. All who ask at once share the work.
-    pub(super) async fn offer_pack(&self, snapshot: &Snapshot, span: &Span) -> Result<Route> {
+    /// Makes sure that the store has one pack for `span`. All who ask at once share the work. There is
+    /// none if the store refuses writes, as another node may be asked for the pack.
+    pub(super) async fn offer_pack(
+        &self,
+        snapshot: &Snapshot,
+        span: &Span,
+    ) -> Result<Option<Route>> {
         let (cache, context) = (&self.shared.cache, &self.shared.context);
         let name = (&self.name, span.from, span.target.digest());
         let check_or_store = async {
@@ -45,11 +50,20 @@ impl Publication {
             Ok((route, 0))
         };
         let period = context.uptime().as_millis() as u64 / TRUSTED_FOR_MS;
-        cache.get_or_load(&(name, period), check_or_store).await
+        match cache.get_or_load(&(name, period), check_or_store).await {
+            Err(Error::Store(_) | Error::Unavailable(_)) if context.store.refuses_writes() => {
+                Ok(None)
+            }
+            route => route.map(Some),
+        }
     }
 
     async fn store_pack(&self, snapshot: &Snapshot, span: &Span) -> Result<Route> {
         let shared = &self.shared;
+        // Each poll would merge in vain.
+        if shared.context.store.refuses_writes() {
+            return Err(Error::Unavailable("the store refuses writes".into()));
+        }
         let is_jump = span.begins_epoch && span.count > 1;
         let turns = (MOST_TURNS * span.bytes).div_ceil(shared.tuning.step_bytes);
         let turns = if is_jump { MOST_TURNS } else { turns.clamp(1, MOST_TURNS) };

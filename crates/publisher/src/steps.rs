@@ -215,10 +215,12 @@ impl Publication {
         let state = (snapshot.manifest.digest(), snapshot.epoch_ends.len());
         let name = (&self.name, way.clone(), state);
         let plan = async { Ok((self.next_span(snapshot, way).await?, size_of::<Span>())) };
-        Ok(match self.shared.cache.get_or_load(&name, plan).await? {
-            Some(span) => (span.target.clone(), self.offer_pack(snapshot, &span).await?),
-            None => (snapshot.manifest.clone(), Route::Compare),
-        })
+        if let Some(span) = self.shared.cache.get_or_load(&name, plan).await?
+            && let Some(route) = self.offer_pack(snapshot, &span).await?
+        {
+            return Ok((span.target.clone(), route));
+        }
+        Ok((snapshot.manifest.clone(), Route::Compare))
     }
 
     /// The versions of the first step of a `way`, unless comparing cells costs less.

@@ -31,6 +31,7 @@ mod syncer;
 mod tablet;
 mod transport;
 mod turns;
+mod unsurveyed;
 mod upload;
 mod urls;
 mod witnesses;

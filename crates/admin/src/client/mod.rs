@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
-pub use builder::{client_builder, http_client};
+pub use builder::{client_builder, http_client, with_authorities};
 use bytes::Bytes;
 use cellsync_host::Host;
 use cellsync_protocol::Digest;
@@ -107,9 +107,9 @@ impl Client {
         // Without TLS, a proxy that the environment names would be shown the key, even on loopback.
         let is_secure = urls.iter().all(|url| url.scheme() == "https");
         let build = |http: ClientBuilder| if is_secure { http } else { http.no_proxy() }.build();
-        let http = http_client(ca_pem).and_then(build).map_err(|error| {
-            ClientError::Setup(format!("cannot use the certificate authority: {error}"))
-        })?;
+        let needs_tls = urls.iter().any(|url| url.scheme() == "https");
+        let http = with_authorities(ca_pem, needs_tls, |pem| build(http_client(pem)?));
+        let http = http.map_err(ClientError::Setup)?;
         Ok(Client { http, urls, turn: Arc::default(), key, model: None })
     }
 

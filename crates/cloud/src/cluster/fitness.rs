@@ -99,6 +99,14 @@ impl Cluster {
         self.fitness.lock().aside_for
     }
 
+    /// Whether clients would fare better at the other nodes. A store that refuses the writes of all is
+    /// no reason to leave this one, which still serves reads.
+    pub fn should_be_avoided(&self) -> bool {
+        self.stands_aside()
+            || (self.store.refuses_writes()
+                && self.heirs().iter().any(|(_, said)| !said.has_trouble))
+    }
+
     /// Whether at least half of the other nodes say that they could take more work.
     pub fn others_have_time(&self) -> bool {
         let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();

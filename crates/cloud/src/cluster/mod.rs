@@ -234,6 +234,9 @@ impl Cluster {
 
     /// Says that this node is alive, and sees who else is.
     pub async fn beat(&self) -> Result<()> {
+        if self.store.only_reads() {
+            return self.read_heartbeats(0).await;
+        }
         let beat = async {
             let (info, change) = (self.info.clone(), self.context.host.random());
             let heartbeat =

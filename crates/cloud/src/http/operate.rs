@@ -23,9 +23,9 @@ use crate::control::{Control, Subject};
 use crate::node::status::{RegionAnswer, RegionQuery};
 use crate::requests::{Attempt, Scope};
 
-/// A balancer should send nothing to a node that can't reach the store.
+/// A balancer should send nothing to a node that can't read the store, or can't write it as others do.
 pub(super) async fn health(State(cloud): Shared) -> Response {
-    match cloud.reachability.is_reachable(&cloud.context).await {
+    match cloud.reachability.can_read(&cloud.context).await && !cloud.cluster.should_be_avoided() {
         true => Json(serde_json::json!({"status": "ok"})).into_response(),
         false => {
             let aside = |reason| ApiError::unavailable(format!("this node stands aside: {reason}"));

@@ -16,6 +16,7 @@ use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, open, routes, seal, 
 use cellsync_publisher::Holdings;
 use cellsync_region::Head;
 use cellsync_server::{ApiError, read_body};
+use cellsync_store::Store;
 
 use super::auth::{Access, Need};
 use super::leaving::{has_overstayed, resume_move};
@@ -167,7 +168,7 @@ async fn advise(
     let (version, keep_captures) = (head.state.version, head.state.keep_captures);
     let mut next = Next::Unassigned;
     if is_served {
-        next = next_step(&served, name, headers, &poll, version).await?;
+        next = next_step(&cloud.context.store, &served, name, headers, &poll, version).await?;
     }
     if next == Next::Forked && Box::pin(is_witnessed(&served, region, &poll)).await? {
         let holdings = Holdings::from(&poll).of_this_log();
@@ -214,6 +215,7 @@ pub(super) async fn note_move(
 
 /// The way on for a device that reads a region whose log is at version `head`.
 async fn next_step(
+    store: &Store,
     served: &Arc<Served>,
     device: &str,
     headers: &HeaderMap,
@@ -225,10 +227,19 @@ async fn next_step(
     // No step by packs goes past the goal, so waiting for the head would slow each one for nothing.
     let is_ahead = |goal: &u64| poll.holds.is_some_and(|held| held.version < *goal);
     let wanted = goal.filter(is_ahead).map_or(head, |goal| goal.min(head));
-    if let Ok(published) = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await {
-        published?;
-    }
+    let published = tokio::time::timeout(PUBLISH_PATIENCE, served.publish(wanted)).await;
+    let failure = match published.ok().and_then(Result::err) {
+        Some(error @ (Error::Store(_) | Error::Unavailable(_))) if store.refuses_writes() => {
+            Some(error)
+        }
+        Some(error) => return Err(error.into()),
+        None => None,
+    };
     let next = served.publication.next_towards(device, poll, head, goal).await?;
+    // The device gets what is published. Told to wait for the rest, it would poll five times a second.
+    if let Some(error) = failure.filter(|_| !matches!(next, Next::Step(_))) {
+        return Err(error.into());
+    }
     // A comparison keeps what the last one has fetched, so starting again once costs little.
     if let (Some(pending), Next::Step(Step { target, route: Route::Compare, .. })) =
         (pending, &next)

@@ -28,6 +28,7 @@ mod rollback;
 mod rollout;
 mod served;
 mod side_by_side;
+mod start;
 pub(crate) mod status;
 mod upkeep;
 mod vectors;
@@ -36,14 +37,12 @@ mod verify;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use backup::check_not_unfinished;
 pub(crate) use backup::{Reading, back_up, check_expects_no_writes, check_first_run_finished};
 pub(crate) use cache::work_dir;
 use cellsync_admin::{Restore, Restored};
 use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
-use cellsync_store::probe;
 pub(crate) use closure::Revokee;
 pub(crate) use cloud::Cloud;
 pub(crate) use device_writes::RegionReport;
@@ -54,9 +53,10 @@ pub(crate) use served::Served;
 pub(crate) use upkeep::CLOUD_WIDE;
 pub(crate) use vectors::Vectors;
 
-use crate::{Error, Peers, Result, Tuning};
+use crate::{Peers, Result, Tuning};
 
 /// What a [`Node`] is made of.
+#[derive(Clone)]
 pub struct NodeParts {
     /// The truth. Nodes on one store form a cluster.
     pub store: Arc<dyn ObjectStore>,
@@ -82,34 +82,6 @@ pub struct Node {
 }
 
 impl Node {
-    /// Claims the cache, checks that the store keeps its promises, and joins the cluster.
-    pub async fn start(parts: NodeParts) -> Result<Node> {
-        let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
-        let lock = cache::claim(&*host.disk, &cache)?;
-        let context = Context::new(&url, host, store, tuning);
-        let store_now_ms = probe(&context).await?.filter(|_| context.tuning.store_has_own_clock);
-        check_not_unfinished(&context.store).await?;
-        let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
-        Box::pin(cloud.check_no_node_is_too_old()).await?;
-        cloud.context.store.bind(cloud.context.host.random()).await?;
-        // A copy stays as `backup` left it until it is restored.
-        let is_unrestored = cloud.is_unrestored().await?;
-        if is_unrestored {
-            tracing::warn!("{}", Error::unrestored());
-        } else {
-            cloud.bar_old_nodes().await?;
-        }
-        cloud.start_clock(store_now_ms).await?;
-        Box::pin(cloud.look_for_closure()).await?;
-        let lacks_history = cloud.control.refresh().await?.state.history().is_none();
-        if lacks_history && !is_unrestored && !Box::pin(cloud.is_closed()).await? {
-            cloud.require_history().await?;
-        }
-        cloud.cluster.beat().await?;
-        cloud.begin_audit().await?;
-        Ok(Node { cloud, _cache_lock: Arc::new(lock) })
-    }
-
     /// Heartbeats, publishing, retraining and collection, until it is dropped or the node is killed.
     /// Requests get right answers without it.
     pub fn background(&self) -> impl Future<Output = ()> + Send + use<> {

@@ -35,10 +35,6 @@ pub(crate) struct Reachability {
 }
 
 impl Reachability {
-    pub async fn is_reachable(&self, context: &Context) -> bool {
-        self.can_read(context).await && !context.store.has_failed_for(CHECK_PATIENCE)
-    }
-
     /// Whether the store answers reads. It is asked about once a second at most.
     pub async fn can_read(&self, context: &Context) -> bool {
         let is_watched =

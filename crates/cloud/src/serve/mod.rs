@@ -3,6 +3,7 @@
 mod cache;
 mod offline;
 mod sockets;
+mod start;
 mod tls;
 
 use std::net::SocketAddr;
@@ -15,15 +16,17 @@ use axum::http::HeaderValue;
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum_server::Handle;
+use cellsync_admin::with_authorities;
 use cellsync_host::Host;
 use cellsync_protocol::routes::BUSY_HEADER;
 use cellsync_server::Key;
-use cellsync_store::backend::{Opened, hidden_versions};
+use cellsync_store::backend::Opened;
 use cellsync_store::context::Metrics;
 use cellsync_store::{Store, backend};
 use futures::future::{OptionFuture, join4};
 pub use offline::StoreAt;
 use sockets::{Handshakes, HttpPeers};
+use start::Starter;
 use tls::Identity;
 use tokio::task::JoinHandle;
 use url::Url;
@@ -125,16 +128,10 @@ pub async fn serve(
              use AWS_SHARED_CREDENTIALS_FILE or --instance-credentials"
         );
     }
-    let mut tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
+    let tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
     let before_start =
         Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
     let has_cloud = cache::check(&cache, location, &before_start).await?;
-    if let Some(bucket) = bucket
-        && !tuning.allow_versioning
-    {
-        tuning.store_lists_no_versions =
-            hidden_versions::rule_out(&before_start, bucket, &host).await?;
-    }
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
@@ -161,12 +158,14 @@ pub async fn serve(
         Tls::Files { cert, key, ca } => Some(Identity::from_files(&cert, &key, ca.as_deref())?),
     };
     let ca_pem = identity.as_ref().and_then(|identity| identity.ca_pem.as_deref());
-    let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
+    let peers = with_authorities(ca_pem, identity.is_some(), HttpPeers::new);
+    let peers = Arc::new(peers.map_err(Error::Invalid)?);
 
     let url = url.as_str().trim_end_matches('/').to_owned();
     let parts =
         NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning };
-    let node = Node::start(parts).await?;
+    let starter = Starter { parts, store: before_start, bucket };
+    let node = starter.start(has_cloud).await?;
     cache::close_to_others(&cache);
     cache::remember(&cache, location);
     tracing::info!(url, "serving");
@@ -193,9 +192,12 @@ pub async fn serve(
         handle.graceful_shutdown(Some(GRACE));
         Ok(outcome)
     };
-    let served = tokio::try_join!(serving, stopping);
+    let served = tokio::select! {
+        served = async { tokio::try_join!(serving, stopping) } => served.map_err(unusable),
+        Err(unfit) = starter.finish(&node) => Err(unfit),
+    };
     node.kill();
-    served.map_err(unusable)?.1
+    served?.1
 }
 
 /// Ends `background` at the `shutdown`. It fails if that task ends first, as no node may serve without it.

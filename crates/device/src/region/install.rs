@@ -151,6 +151,7 @@ impl Region {
             drop(state);
             self.note_twins(Vec::from_iter(to_check))?;
             let mut state = self.state();
+            state.table.note_install();
             let home = state.home_mut();
             *home.staged.edit() =
                 Some(Staged { from, through: step.target.version, receipts, restart });

@@ -168,6 +168,15 @@ impl Table {
         }
     }
 
+    /// Notes that a version is about to be installed. One that comes before any survey, and is no
+    /// bundle's, has none of the device's writes, and must not pass for a bundle with no times.
+    pub fn note_install(&mut self) {
+        let is_first = self.heard.history.is_none() && !self.has_installed();
+        if is_first && self.clock.knows_bundles.is_none() {
+            self.clock.edit().knows_bundles = Some(true);
+        }
+    }
+
     pub(super) fn has_installed(&self) -> bool {
         self.homes.values().any(|home| home.facts.installed.is_some())
     }

@@ -3,6 +3,7 @@
 mod bundles;
 mod copies;
 mod downloads;
+mod failed_surveys;
 mod failover;
 mod first_records;
 mod handover;

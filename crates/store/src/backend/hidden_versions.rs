@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
+use cellsync_admin::{http_client, with_authorities};
 use cellsync_host::Host;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
@@ -14,7 +15,6 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::bucket::Bucket;
-use super::http_client;
 use crate::store::{ERASED, Store, UNVERSIONED, versions_are_kept};
 
 /// For one page. Each delete leaves a marker in the listing, so an old store has many.
@@ -108,7 +108,8 @@ async fn ask<T: DeserializeOwned>(
 ) -> Result<T, Failure> {
     let options = SignedUrlOptions::default().with_query(query);
     let url = bucket.signed_url_opts(Method::GET, &Path::default(), SIGNED_FOR, &options).await?;
-    let client = http_client().timeout(PATIENCE).build()?;
+    let build = |pem: Option<&[u8]>| http_client(pem)?.timeout(PATIENCE).build();
+    let client = with_authorities(None, url.scheme() == "https", build)?;
     let get = || async { client.get(url.clone()).send().await?.error_for_status()?.text().await };
     let may_pass = |error: &reqwest::Error| {
         error.status().is_none_or(|status| {

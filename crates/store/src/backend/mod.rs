@@ -6,9 +6,9 @@ pub mod hidden_versions;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bucket::{Bucket, Settings};
+pub use bucket::Bucket;
+use bucket::Settings;
 use folder::Folder;
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -108,14 +108,6 @@ pub fn folder_at(location: &str) -> Option<PathBuf> {
 
 fn unusable(location: &str, cause: &str) -> Error {
     Error::Invalid(format!("cannot use the store {location}: {cause}"))
-}
-
-/// Starts a client that follows no redirect, so that a session token goes only to its bucket.
-fn http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(Duration::from_secs(5))
-        .http1_only()
 }
 
 #[cfg(test)]

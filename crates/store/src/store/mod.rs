@@ -135,9 +135,33 @@ impl Store {
         }
     }
 
-    /// Has the store count as stalled and unreachable, while other nodes would serve clients better.
+    /// Has the store count as stalled, while other nodes would serve clients better.
     pub fn set_unfit(&self, is_unfit: bool) {
         self.progress.set_unfit(is_unfit);
+    }
+
+    /// Has no transfer sent again before it has failed, which suits a command. It sends no heartbeats,
+    /// so each pause would pass for an outage, and copies would fill its link.
+    pub fn make_patient(&self) {
+        self.progress.make_patient();
+    }
+
+    /// Has every write and delete fail unsent, for as long as the store's checks have yet to be made.
+    pub fn set_only_reads(&self, only_reads: bool) {
+        self.progress.set_only_reads(only_reads);
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.progress.only_reads()
+    }
+
+    fn check_may_write(&self) -> Result<()> {
+        match self.only_reads() {
+            true => Err(Error::Unavailable(
+                "this node only reads until the store takes its writes".into(),
+            )),
+            false => Ok(()),
+        }
     }
 
     /// A whole object, if it exists.
@@ -261,6 +285,7 @@ impl Store {
 
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
+        self.check_may_write()?;
         self.call("delete", 0, || {
             self.objects.delete(path).map(|outcome| self.absences.found(outcome))
         })
@@ -271,6 +296,7 @@ impl Store {
     /// Removes many objects, in no particular order.
     pub async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
         for batch in paths.chunks(DELETE_BATCH) {
+            self.check_may_write()?;
             let outcomes = self.objects.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
             self.timed(
                 "delete",
@@ -342,6 +368,7 @@ impl Store {
     where
         F: Future<Output = object_store::Result<T>>,
     {
+        self.check_may_write()?;
         let len = bytes.content_length() as u64;
         let hedged = || async {
             let began = Instant::now();
@@ -353,7 +380,7 @@ impl Store {
             let outcome = tokio::select! {
                 biased;
                 outcome = write(0) => outcome,
-                Ok(done) = copy => Ok(done),
+                Ok(done) = copy, if self.progress.may_repeat(len) => Ok(done),
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
         };

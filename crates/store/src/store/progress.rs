@@ -35,6 +35,10 @@ struct State {
     is_failing: bool,
     /// The node has stood aside.
     is_unfit: bool,
+    /// The node may not write yet.
+    only_reads: bool,
+    /// A slow transfer is never taken for a stuck one.
+    is_patient: bool,
     /// The first and the last of the writes that have failed since one succeeded.
     failed_writes: Option<(Instant, Instant)>,
 }
@@ -56,6 +60,8 @@ impl Progress {
             last_answer: (now, Duration::ZERO),
             is_failing: false,
             is_unfit: false,
+            only_reads: false,
+            is_patient: false,
             failed_writes: None,
         };
         Progress { state: Mutex::new(state), changed: Notify::new() }
@@ -82,10 +88,27 @@ impl Progress {
         self.state.lock().is_unfit = is_unfit;
     }
 
-    /// Whether every write has failed for this long, or the node is unfit.
+    pub fn make_patient(&self) {
+        self.state.lock().is_patient = true;
+    }
+
+    /// Whether a call of `bytes` may be sent again while it is under way.
+    pub fn may_repeat(&self, bytes: u64) -> bool {
+        bytes <= SLOWEST_BYTES_PER_S || !self.state.lock().is_patient
+    }
+
+    pub fn set_only_reads(&self, only_reads: bool) {
+        self.state.lock().only_reads = only_reads;
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.state.lock().only_reads
+    }
+
+    /// Whether every write has failed for this long, or none may be made.
     pub fn has_failed_for(&self, time: Duration) -> bool {
         let state = self.state.lock();
-        state.is_unfit || state.failed_writes.is_some_and(|(first, last)| last - first >= time)
+        state.only_reads || state.failed_writes.is_some_and(|(first, last)| last - first >= time)
     }
 
     /// Whether the store is failing, or calls have waited for `patience` with no quick answer.
@@ -93,6 +116,7 @@ impl Progress {
         let state = self.state.lock();
         state.is_failing
             || state.is_unfit
+            || state.only_reads
             || (state.under_way > 0 && state.waiting_since.elapsed() >= patience)
     }
 
@@ -117,6 +141,9 @@ impl Progress {
     /// Resolves once a call of `bytes` that begins now should have ended: an outage is over, or
     /// others are answered quickly although it has had ample time.
     pub async fn passes_by(&self, bytes: u64) {
+        if !self.may_repeat(bytes) {
+            return std::future::pending().await;
+        }
         let began = Instant::now();
         let due = began + QUICK + Duration::from_secs(bytes / SLOWEST_BYTES_PER_S);
         sleep(QUICK).await;

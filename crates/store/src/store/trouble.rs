@@ -25,6 +25,8 @@ pub const MOST_TRIAL_BYTES: u64 = 4 << 20;
 const MOST_COPIES: u64 = 8;
 /// How long trouble lasts once no call shows it any more.
 const TROUBLE_TIME: Duration = Duration::from_secs(10);
+/// Writes that fail for less long may have met a passing fault.
+const REFUSAL_TIME: Duration = Duration::from_secs(2);
 
 /// How long a call of `bytes` takes at most, on a store in good order.
 pub fn usual_time(bytes: u64) -> Duration {
@@ -81,9 +83,9 @@ impl Store {
         writes.or(reads)
     }
 
-    /// Whether every write has failed for this long, or the node is [unfit](Store::set_unfit).
-    pub fn has_failed_for(&self, time: Duration) -> bool {
-        self.progress.has_failed_for(time)
+    /// Whether every write has failed for some time, or the node [only reads](Store::set_only_reads).
+    pub fn refuses_writes(&self) -> bool {
+        self.progress.has_failed_for(REFUSAL_TIME)
     }
 
     /// How long it takes to make a read, and to write `bytes` at the first of `paths`. There is no time if

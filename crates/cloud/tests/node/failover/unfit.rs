@@ -419,6 +419,20 @@ async fn nodes_that_could_all_only_read_are_healthy_again_with_no_request_to_sho
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_can_only_read_is_unhealthy_only_while_another_can_write() {
+    let nodes = writer_first(&Cluster::new(Tuning::default())).await;
+    nodes.iter().for_each(|node| *node.link.refused.lock() = Some(""));
+    nodes[0].ask("POST /v1/regions/north/changes", upserts(&["a"])).await;
+    for _ in 0..60 {
+        wait(1).await;
+        assert_eq!(join_all(nodes.iter().map(health)).await, [200; 3]);
+    }
+    *nodes[0].link.refused.lock() = None;
+    wait(15).await;
+    assert_eq!(join_all(nodes.iter().map(health)).await, [200, 503, 503]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_region_that_no_node_can_write_leaves_a_healthy_node_for_the_others() {
     let nodes = writer_first(&Cluster::new(Tuning::default())).await;
     nodes.iter().for_each(|node| *node.link.refused.lock() = Some("regions/north"));

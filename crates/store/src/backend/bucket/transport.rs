@@ -13,6 +13,7 @@ use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{Method, Response, StatusCode};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
+use cellsync_admin::{http_client, with_authorities};
 use futures::{TryStreamExt, stream};
 use http_body_util::BodyExt;
 use object_store::client::{
@@ -27,7 +28,6 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::settings::is_region;
-use crate::backend::http_client;
 use crate::store::Activity;
 
 /// S3 answers 503 for minutes while it adds partitions. A signature holds for a quarter of an hour.
@@ -56,11 +56,13 @@ impl Connector {
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let allows_http = options.get_config_value(&ClientConfigKey::AllowHttp);
-        let client = http_client().user_agent(concat!("cellsync/", env!("CARGO_PKG_VERSION")));
-        let client =
-            client.https_only(allows_http.is_none_or(|allows| allows != "true")).build().map_err(
-                |error| object_store::Error::Generic { store: "S3", source: error.into() },
-            )?;
+        let needs_tls = allows_http.is_none_or(|allows| allows != "true");
+        let build = |pem: Option<&[u8]>| {
+            let client = http_client(pem)?.https_only(needs_tls);
+            client.user_agent(concat!("cellsync/", env!("CARGO_PKG_VERSION"))).build()
+        };
+        let client = with_authorities(None, needs_tls, build)
+            .map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
         Ok(HttpClient::new(Transport { client, named_region: self.named_region.clone() }))
     }
 }

@@ -5,6 +5,7 @@ mod copies;
 mod downloads;
 mod failed_surveys;
 mod failover;
+mod files;
 mod first_records;
 mod handover;
 mod histories;

@@ -29,14 +29,14 @@ const AFFORDABLE_MATCHES: f32 = 50_000.0;
 /// A filter with no more matches than this has them all scored. Their codes may be on the disk.
 const FEW_MATCHES: usize = 1500;
 
-/// If no more than one row in this many matches, even an easy query scans as much as the matches' codes take.
-const SPARSE_ONE_IN: usize = 64;
+/// If no more than one row in this many matches, measuring the leaves takes as long as the matches' codes do.
+const SPARSE_ONE_IN: usize = 128;
 
 /// Whether a filter has so few `matches` in some `parts` that their leaves aren't worth measuring.
 pub(super) fn are_sparse(matches: usize, parts: &[Part<'_>]) -> bool {
     let rows: usize = parts.iter().map(|part| part.rows).sum();
     let is_affordable = matches as f32 <= AFFORDABLE_MATCHES
-        && parts.iter().all(|part| part.records.are_codes_in_memory());
+        && parts.iter().all(|part| part.records.can_score_thousands());
     matches <= FEW_MATCHES || is_affordable && matches <= rows / SPARSE_ONE_IN
 }
 
@@ -52,7 +52,7 @@ pub(super) fn is_scoring_quicker(
     // Blocks that have no match are often passed over.
     let cost = 1.0 - (1.0 - passing).powi(LANES as i32) + ROW_COST;
     passing * MATCH_COST < share * cost + sifted / part.rows as f32
-        && part.records.are_codes_in_memory()
+        && part.records.can_score_thousands()
 }
 
 /// Scans the selected rows in some leaves.
@@ -63,7 +63,12 @@ pub(super) fn scan(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &
     }
 }
 
-fn scan_unchecked(scope: &Scope<'_>, leaves: &[Portion], limit: f32, harvest: &mut Harvest) {
+pub(super) fn scan_unchecked(
+    scope: &Scope<'_>,
+    leaves: &[Portion],
+    limit: f32,
+    harvest: &mut Harvest,
+) {
     let (query, mut lanes) = (scope.query, Vec::with_capacity(16 * leaves.len()));
     let matching = matching_lists(scope, leaves, &mut lanes);
     let mut scratch = vec![0.0; query.width()];

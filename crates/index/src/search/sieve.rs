@@ -1,16 +1,19 @@
 //! Searching the branches that have planes: which lines to test in each round, and at what risk.
 //!
 //! Every row is tested once against a limit that can only fall later, so a hit is dropped with at most
-//! the chance of its round's table. Nothing else here bears on recall.
+//! the chance of its round's table. The far round shares one budget with the near ones. All parts have it
+//! before any of its rows are reranked, so it is one budget for them all. Nothing else here bears on recall.
 
+use std::borrow::Cow;
 use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cellsync_kernels::planes::{GROUPS, LINE_ROWS, Risk, Table, bin};
+use cellsync_kernels::planes::{GROUPS, LINE_ROWS, TENTHS, Table, bin};
 use itertools::Itertools;
 
 use super::reach::Planed;
+use super::rerank::Scored;
 use super::scope::Scope;
 use super::sift::Sifting;
 use super::unscanned::Portion;
@@ -18,11 +21,16 @@ use super::workers::Workers;
 use crate::planes::Centred;
 
 /// How many of the nearest leaves have been taken after each of the first rounds. They lower the
-/// limit. The last round takes all the rest in the order of memory.
-const NEAREST_LEAVES: [usize; 4] = [1, 8, 48, 256];
+/// limit. Then the *far round* takes all the rest in the order of memory.
+const NEAREST_LEAVES: [usize; 5] = [1, 8, 32, 96, 256];
 
-/// A round takes the least risk under which it expects to read no more than this.
+/// The far round is careful if that is expected to read no more than this.
 const CHEAP_BYTES: f32 = 4e6;
+
+/// So many of the near rounds are careful, since they are short and have most hits. So are all in an index
+/// of few leaves.
+const CAREFUL_ROUNDS: usize = 2;
+const FEW_LEAVES: usize = 1024;
 
 /// Leaves that the planes can't tell apart go to the block scan if they hold one row in this many.
 /// Fewer are read by row, which is sure to be in memory.
@@ -41,7 +49,7 @@ struct Sample {
 }
 
 /// A line of one of a sieve's branches.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Place {
     pub branch: u32,
     pub line: u32,
@@ -84,8 +92,9 @@ impl<'a> Sieve<'a> {
             });
             jobs.push((at, cover, query));
         }
-        let share_len = jobs.len().div_ceil(workers.shares()).max(1);
-        let mut shares = Vec::from_iter(jobs.chunks(share_len).map(|it| (it, vec![], vec![])));
+        let used = workers.shares().min(jobs.len());
+        let share = |at| &jobs[at * jobs.len() / used..(at + 1) * jobs.len() / used];
+        let mut shares = Vec::from_iter((0..used).map(|at| (share(at), vec![], vec![])));
         workers.run(&mut shares, |_, (jobs, branches, lacking)| {
             branches.extend(jobs.iter().map(|&(at, cover, query)| {
                 Planed::measure(scope, at, cover, (query, &queries[query]), lacking)
@@ -120,32 +129,37 @@ impl<'a> Sieve<'a> {
         if self.is_done() {
             return 0.0;
         }
-        let table = Table::of(scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
+        let table = Table::careful(scope.query.width());
         let lines = self.foresee(scope, &self.sample_left(limit), table, limit);
         lines / block_scan_lines(scope) * LINE_ROWS as f32
     }
 
-    /// Takes the next round's lines.
-    pub fn plan(&mut self, scope: &Scope<'_>, limit: f32) -> Plan {
-        let is_last = self.rounds == NEAREST_LEAVES.len();
-        let sample = if is_last { self.sample_left(limit) } else { self.next_nearest(limit) };
-        let table = self.choose_table(scope, &sample, limit);
-        let sifting = Sifting { table, limit };
+    /// Takes the next round's lines, given the `hits` so far and the `limit` that they set.
+    pub fn plan(&mut self, scope: &Scope<'_>, hits: &[Scored], limit: f32) -> Plan {
+        let (width, round) = (scope.query.width(), self.rounds);
+        let (mut table, spreads) =
+            (Cow::Borrowed(Table::careful(width)), scope.part.rule.spreads_risk());
         self.rounds += 1;
-        self.leaves += sample.leaves.len() * sample.stride;
-        if is_last {
-            let untestable = self.give_up_untestable(scope, &sample, table, limit);
-            return Plan { lines: self.lines_left(limit), sifting, untestable };
+        if round < NEAREST_LEAVES.len() {
+            if spreads && round >= CAREFUL_ROUNDS && self.leaf_count() > FEW_LEAVES {
+                table = Cow::Borrowed(Table::near(width));
+            }
+            let lines = self.take_nearest(round, limit);
+            return Plan { lines, sifting: Sifting { table, limit }, untestable: Vec::new() };
         }
-        Plan { lines: self.take_lines(&sample.leaves), sifting, untestable: Vec::new() }
-    }
-
-    fn next_nearest(&self, limit: f32) -> Sample {
-        let taken = self.rounds.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
-        let next = self.nearest.iter().take(NEAREST_LEAVES[self.rounds]).skip(taken);
-        let leaves =
-            next.copied().filter(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
-        Sample { leaves: leaves.collect(), stride: 1 }
+        let sample = self.sample_left(limit);
+        self.leaves += sample.leaves.len() * sample.stride;
+        if spreads
+            && limit.is_finite()
+            && 64.0 * self.foresee(scope, &sample, &table, limit) > CHEAP_BYTES
+        {
+            let slopes =
+                self.branches.iter().map(|it| self.queries[it.query].least_slope(it.planes));
+            let slope = slopes.fold(f32::MAX, f32::min);
+            table = Cow::Owned(Table::spread(width, rivals(hits).map(|it| (limit - it) * slope)));
+        }
+        let untestable = self.give_up_untestable(scope, &sample, &table, limit);
+        Plan { lines: self.lines_left(limit), sifting: Sifting { table, limit }, untestable }
     }
 
     /// Some of the leaves that may have a hit which is yet to be tested.
@@ -154,11 +168,13 @@ impl<'a> Sieve<'a> {
         let stride = self.leaf_count() / SAMPLED_LEAVES + 1;
         for (branch, planed) in self.branches.iter().enumerate() {
             while first < planed.reaches.len() {
-                leaves.extend(planed.is_left(first, limit).then_some((branch, first)));
+                planed.prefetch(first);
+                leaves.push((branch, first));
                 first += stride;
             }
             first -= planed.reaches.len();
         }
+        leaves.retain(|&(branch, leaf)| self.branches[branch].is_left(leaf, limit));
         Sample { leaves, stride }
     }
 
@@ -166,18 +182,9 @@ impl<'a> Sieve<'a> {
         self.branches.iter().map(|planed| planed.reaches.len()).sum()
     }
 
-    /// The table of the least risk that is cheap for some leaves, or else of the most that is allowed.
-    fn choose_table(&self, scope: &Scope<'_>, sample: &Sample, limit: f32) -> &'static Table {
-        let (width, most) = (scope.query.width(), Risk::at_most(scope.part.rule.plane_risk()));
-        let is_cheap =
-            |table: &&Table| 64.0 * self.foresee(scope, sample, table, limit) <= CHEAP_BYTES;
-        let lower = Risk::ALL.into_iter().filter(|&risk| risk < most);
-        lower.map(|risk| Table::of(width, risk)).find(is_cheap).unwrap_or(Table::of(width, most))
-    }
-
     /// About how many cache lines some leaves will cost.
     fn foresee(&self, scope: &Scope<'_>, sample: &Sample, table: &Table, limit: f32) -> f32 {
-        let most = most_lines(scope);
+        let most = block_scan_lines(scope);
         let costs = sample.leaves.iter().map(|&(branch, leaf)| {
             let groups = self.branches[branch].planes.leaves[leaf].groups;
             groups as f32 * self.lines_per_line((branch, leaf), table, limit).min(most)
@@ -190,13 +197,8 @@ impl<'a> Sieve<'a> {
     fn lines_per_line(&self, (branch, leaf): LeafAt, table: &Table, limit: f32) -> f32 {
         let planed = &self.branches[branch];
         let (query, typical) = (&self.queries[planed.query], planed.planes.leaves[leaf].typical);
-        table
-            .cheapest(bin(query.least_cosine(
-                planed.reaches[leaf].least_distance_and_slack(),
-                typical,
-                limit,
-            )))
-            .1
+        let reach = planed.reaches[leaf].least_distance_and_slack();
+        table.least_cost(bin(query.least_cosine(reach, typical, limit)), planed.open_share)
     }
 
     /// Takes out the leaves that the block scan reads more quickly, if a `sample` shows that they are many.
@@ -212,7 +214,7 @@ impl<'a> Sieve<'a> {
         let count = sample.leaves.iter().filter(|&&at| is_untestable(self, at)).count();
         let are_many = count * sample.stride * UNTESTABLE_ONE_IN >= self.leaf_count();
         let is_on_disk = scope.part.records.are_planed_leaves_on_disk.load(Relaxed);
-        if are_many && !is_on_disk && most_lines(scope) >= whole {
+        if are_many && !is_on_disk {
             for branch in 0..self.branches.len() {
                 for leaf in 0..self.branches[branch].reaches.len() {
                     if self.branches[branch].is_left(leaf, limit)
@@ -226,16 +228,22 @@ impl<'a> Sieve<'a> {
         untestable
     }
 
-    /// The lines of some `leaves` that no round has taken yet.
-    fn take_lines(&mut self, leaves: &[LeafAt]) -> Vec<Place> {
+    /// The lines of a `round`'s share of the nearest leaves that may have a hit, and that no round has taken yet.
+    fn take_nearest(&mut self, round: usize, limit: f32) -> Vec<Place> {
+        let taken = round.checked_sub(1).map_or(0, |last| NEAREST_LEAVES[last]);
+        let leaves = self.nearest.iter().take(NEAREST_LEAVES[round]).skip(taken);
         let mut lines = Vec::with_capacity(2 * leaves.len());
+        leaves.clone().for_each(|&(branch, leaf)| self.branches[branch].prefetch(leaf));
         for &(branch, leaf) in leaves {
-            let Planed { planes, is_tested, .. } = &mut self.branches[branch];
-            let new =
-                planes.leaves[leaf].lines().filter(|&line| !replace(&mut is_tested[line], true));
-            lines.extend(new.map(|line| Place { branch: branch as u32, line: line as u32 }));
+            let Planed { planes, reaches, is_tested, .. } = &mut self.branches[branch];
+            if reaches[leaf].is_within(limit) {
+                self.leaves += 1;
+                let own = planes.leaves[leaf].lines();
+                let new = own.filter(|&line| !replace(&mut is_tested[line], true));
+                lines.extend(new.map(|line| Place { branch: branch as u32, line: line as u32 }));
+            }
         }
-        lines.sort_unstable();
+        lines.sort_unstable_by_key(|place| u64::from(place.branch) << 32 | u64::from(place.line));
         lines
     }
 
@@ -252,12 +260,30 @@ impl<'a> Sieve<'a> {
     }
 }
 
+/// For each `t`, a distance that every true hit is within, if over `t` tenths of the true hits are not among
+/// the `hits` so far. Those push out as many, and so beat the best of these.
+fn rivals(hits: &[Scored]) -> [f32; TENTHS] {
+    std::array::from_fn(|t| hits[hits.len() - 1 - t * hits.len() / TENTHS].distance)
+}
+
 /// The cache lines that the block scan reads for 512 rows.
 fn block_scan_lines(scope: &Scope<'_>) -> f32 {
     (scope.query.width() + 64) as f32
 }
 
-/// The most that a line costs: that, or else the testing of its rows against a filter and the reading of the matches.
-fn most_lines(scope: &Scope<'_>) -> f32 {
-    block_scan_lines(scope).min(Sifting::lines_by_filter(scope))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_many_true_hits_are_yet_to_be_found_they_beat_their_tenths_rival() {
+        for k in 10..=100 {
+            let hit = |row| Scored { distance: row as f32, part: 0, row };
+            let rivals = rivals(&Vec::from_iter((0..k).map(hit)));
+            for unfound in 1..=k {
+                let (best_pushed_out, tenths) = (hit(k - unfound), (10 * unfound).div_ceil(k));
+                assert!(best_pushed_out.distance <= rivals[tenths as usize - 1]);
+            }
+        }
+    }
 }

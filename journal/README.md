@@ -82,6 +82,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [grafting-a-lost-store](grafting-a-lost-store.md) | A restore grafts the lost logs, and uses no date. |
 | [damaged-blobs](damaged-blobs.md) | A damaged blob is made again, and stops no region. |
 | [seats-and-appointments](seats-and-appointments.md) | One mechanism of admission for overload. |
+| [the-start-of-a-shift-change](the-start-of-a-shift-change.md) | A returning tablet makes two handshakes, and waiting for those costs no seat. |
 | [tls-under-overload](tls-under-overload.md) | TLS on a cloud that is short of processor time. |
 | [own-http-under-s3](own-http-under-s3.md) | The S3 library runs on an HTTP client of our own. |
 | [stored-uploads](stored-uploads.md) | Any node stores an upload, and the region's writer only orders it. |
@@ -163,5 +164,6 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [Spreading the planes' risk](spreading-the-planes-risk.md)
 - [Planes on a slow core](planes-on-a-slow-core.md)
 - [Seats and appointments](seats-and-appointments.md)
+- [A store that only reads](a-store-that-only-reads.md)
 - [The first runs of 40,000 clients on one machine](forty-thousand-on-one-machine.md)
 - [The whole fleet across machines, and what its driver costs](the-fleet-across-machines.md)

@@ -615,7 +615,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
-- [Overloaded nodes take minutes to reach their capacity](open-tls-at-twice-the-capacity.md)
+- [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [A folder downloaded before it heard of its copy's date](two-copies-date-one-open.md)
 - [A failed write's id went to the next write](failed-writes-id-was-reused.md)
 - [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)
@@ -718,7 +718,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A lost newest floor stops the feed, promotions and backups](lost-floor.md)
 - [Lost objects that were put back after a revocation left no known way out](lost-objects-added-after-a-revocation.md)
 - [After a restore, a promotion by cursor shared an old tablet's replacement](promotion-by-cursor.md)
-- [A new tablet's capture keeps it from downloading while the store only reads](open-unsent-capture-stops-downloads.md)
 - [A restore orders a closed cloud's wipe again](old-pending-wipe-was-ordered-again.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
 - [A running node just behind two lost slots gives stale reads](stale-reads-behind-two-lost-slots.md)
@@ -786,4 +785,12 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [The second bit lost recall far from the origin](second-bit-far-from-the-origin.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
 - [Writes were confirmed behind a damaged last slot](confirmed-behind-a-damaged-last-slot.md)
-- [A tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)
+- [After over 128 opens with unsent captures, a tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)
+- [A silently lost node kept deletes from idle tablets for 55 s](lost-node-held-polls.md)
+- [A balancer with no nodes drew a handshake a second from each tablet](dropped-handshakes-never-backed-off.md)
+- [A tablet's unsent capture kept it from downloading while the store only read](unsent-capture-stops-downloads.md)
+- [A machine with no system certificates stopped nodes and commands](no-system-certificates.md)
+- [A name server that took 5 s stopped every command](slow-name-server.md)
+- [A backup over a slow link never ended](backup-repeated-its-transfers.md)
+- [A tablet didn't open on an f2fs that had stopped](stopped-f2fs.md)
+- [Open: receipts wait for a store that only reads](open-receipts-wait-for-a-frozen-store.md)

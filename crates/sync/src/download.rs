@@ -346,7 +346,8 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_followed(region) {
             return Ok(Outcome::default());
         }
-        if decision != Decision::Forked && self.surveyed.lock().is_void() {
+        let skips_survey = matches!(&decision, Decision::Step(it) if self.skips_survey(region, it));
+        if decision != Decision::Forked && !skips_survey && self.surveyed.lock().is_void() {
             let polled = exchange_ms.map(|exchange_ms| (&standing, exchange_ms));
             Box::pin(self.survey_before_installing(polled, &turn.budget)).await?;
             if !self.hear(&standing) {
@@ -370,7 +371,12 @@ impl<T: Tablet> Syncer<T> {
                 let goal = self.goal(&**region).map_or(head, |goal| goal.min(head));
                 self.goals.lock().insert(region.name().clone(), goal);
                 let reaches_head = step.target.version >= head;
-                self.take_step(turn, region, step, None).await? && reaches_head
+                let is_last = self.take_step(turn, region, step, None).await?;
+                if skips_survey {
+                    // Nothing is settled without one.
+                    return Ok(Outcome::default());
+                }
+                is_last && reaches_head
             }
             Decision::Wait { head } => {
                 let head = head.map(|version| Head { version, named_ms });
@@ -493,6 +499,7 @@ impl<T: Tablet> Syncer<T> {
                 if self.hear(&reply.standing) && reply.next != Next::Unassigned {
                     region.note_mode(reply.next_round_ms.is_some());
                 }
+                self.note_receipts(region, reply);
                 let next_round = reply.next_round_ms.map(|ms| Duration::from_millis(ms.into()));
                 if self.rounds.lock().learn(region.name(), next_round) {
                     self.tablet.upload_is_due().notify_one();
@@ -537,7 +544,9 @@ impl<T: Tablet> Syncer<T> {
         step: Step,
         download: Option<<T::Region as Region>::Download>,
     ) -> Attempt<bool> {
-        Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
+        if !self.skips_survey(region, &step) {
+            Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
+        }
         let download = match download {
             Some(download) => download,
             None => {

@@ -2,7 +2,7 @@
 //!
 //! A survey's answer replaces what the device believed, and shows how wrong its calendar is. So
 //! one is made before anything is sent or installed: at each open, in each new history, whenever the
-//! write regions change, and once an hour.
+//! write regions change, and once an hour. Only [some steps](crate::unsurveyed) can do without.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -16,6 +16,7 @@ use crate::batch::{WriteSet, question, question_bytes};
 use crate::budget::Budget;
 use crate::failure::Attempt;
 use crate::syncer::Activity;
+use crate::unsurveyed::Unsurveyed;
 use crate::upload::Uploads;
 use crate::{Findings, Syncer, Tablet};
 
@@ -52,6 +53,7 @@ pub struct Surveyed {
     pub may_finalize: bool,
     /// The write regions whose logs are damaged.
     pub damaged_regions: Vec<String>,
+    pub unsurveyed: Unsurveyed,
 }
 
 impl Surveyed {
@@ -160,7 +162,8 @@ impl<T: Tablet> Syncer<T> {
             ..UploadHead::default()
         };
         let asked_ms = self.tablet.steady_ms();
-        let (reply, statuses) = self.ask(uploads, &None, head, budget).await?;
+        let answer = self.ask(uploads, &None, head, budget).await;
+        let (reply, statuses) = answer.inspect_err(|failure| self.note_failed_survey(failure))?;
 
         let mut survey = uploads.survey.take().expect("it has just been asked");
         let basis = Basis::of(&reply.standing);

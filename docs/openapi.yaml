@@ -9,7 +9,7 @@ info:
     429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
     field and an unknown query parameter are refused with 400.
 
-    Every POST takes the query parameter `model`. It is then refused with 409, unless the collection names that embedding model.
+    Every POST, PUT and DELETE takes the query parameter `model`. It is then refused with 409, unless the collection names that embedding model.
 
     Devices use a binary protocol under `/sync/v1`, which is not described here.
 servers:

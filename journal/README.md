@@ -140,7 +140,6 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [One claim on a store](one-claim-on-a-store.md)
 - [Records whose hashes collide](records-that-collide.md)
 - [Stopping by proof](stopping-by-proof.md)
-- [Searching by bit planes](bit-planes.md)
 - [Each open is dated once](dating-opens.md)
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
 - [The whole fleet on one machine](the-fleet-on-one-machine.md)
@@ -154,10 +153,12 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [Listing conflicts](listing-conflicts.md)
 - [Seeding an open device, and changing the model](seeding-an-open-device.md)
 - [Files, named by their hash](files.md)
+- [Reviewers' keys, lists, and the check of a model](the-back-office.md)
 - [Repairing a store from a backup](repair-from-a-backup.md)
 - [Searching by bit planes](bit-planes.md)
 - [Full codes under a memory cap](codes-under-a-cap.md)
 - [Outlines](outlines.md)
+- [What loading a region costs](load-cost.md)
 - [Where a search's time goes](where-a-searchs-time-goes.md)
 - [The kernels for bit planes](plane-kernels.md)
 - [How many disagreements a test by planes allows](plane-table.md)

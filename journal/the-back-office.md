@@ -30,4 +30,4 @@ A filter on the export would have been less code. But it reads the originals, wh
 ## The model
 
 The design had a header. A node of 0.4.0 ignores unknown headers, and so would take the wrong vectors during an upgrade, while it refuses an unknown query parameter. A parameter also has a standard encoding for any name.
-Every POST is checked, in the one place where its key is. A collection that names no model refuses too, since the older of two clouds is likely to be the one without.
+It is checked in the one place where the key is. At first only a POST named it, so a client for the wrong model could still delete a region. A collection that names no model refuses too, since the older of two clouds is likely to be the one without.

@@ -151,7 +151,7 @@ class Connection:
         headers |= {_CHECKED_END: "1", _DISTINCT_IDS: "1", _ORDERS: "1"}
         if body:
             headers["Content-Length"] = str(len(body))
-        if self._model is not None and method == "POST":
+        if self._model is not None and method != "GET" and path != "collection":
             path += ("&" if "?" in path else "?") + urlencode({"model": self._model})
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         silence_s = _FIRST_STREAM_SILENCE_S if stream else _FIRST_SILENCE_S

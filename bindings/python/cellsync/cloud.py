@@ -158,8 +158,8 @@ class Cloud:
     between. So is one that gets no answer in 15 s, or a download in 120 s. That wait then doubles,
     up to `timeout_s`. A write takes effect once.
 
-    With `model`, writes of records, enrolments and searches raise `ConflictError` unless the
-    collection names that embedding model.
+    With `model`, writes and searches raise `ConflictError` unless the collection names that
+    embedding model. Only the collection's settings can be changed regardless.
     """
 
     def __init__(

@@ -288,7 +288,9 @@ def test_a_reviewer_lists_and_exports_but_cannot_delete(cloud: Cloud, tmp_path: 
 
 
 def test_a_client_for_another_model_writes_nothing(cloud: Cloud) -> None:
-    cloud.set_collection(16, model="org/e5 é")
+    Cloud(model="org/e5 é").set_collection(16, model="org/e5 é")
     with pytest.raises(ConflictError, match="org/e5 é"):
         Cloud(model="minilm").upsert("north", ["a"], ONE)
     assert Cloud(model="org/e5 é").upsert("north", ["a"], ONE) == 1
+    with pytest.raises(ConflictError, match="org/e5 é"):
+        Cloud(model="minilm").delete_region("north")

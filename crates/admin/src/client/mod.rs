@@ -117,8 +117,8 @@ impl Client {
         Ok(Client { http, urls, turn: Arc::default(), key, model: None })
     }
 
-    /// A client whose writes of records, enrolments and searches are refused with 409, unless the
-    /// collection names this embedding model.
+    /// A client whose writes and searches are refused with 409, unless the collection names this
+    /// embedding model. It can still change the collection's settings.
     pub fn for_model(self, model: &str) -> Client {
         Client { model: Some(model.into()), ..self }
     }
@@ -150,7 +150,7 @@ impl Client {
         let (attempts, silences) = (AtomicUsize::new(0), &AtomicU32::new(0));
         let (turn, body) = (AtomicUsize::new(0), &body);
         let joint = if path.contains('?') { '&' } else { '?' };
-        let model = self.model.as_ref().filter(|_| method == Method::POST);
+        let model = self.model.as_ref().filter(|_| !method.is_safe() && path != "collection");
         let model = model.map(|name| format!("{joint}model={}", escape(name))).unwrap_or_default();
         let send = |attempt: usize| {
             turn.store(self.turn.load(Relaxed), Relaxed);

@@ -6,7 +6,7 @@ use cellsync_server::ApiError;
 use super::Answer;
 use crate::control::Control;
 
-/// A query parameter of every POST. A node of 0.4.0 refuses it, where it would ignore a header.
+/// A query parameter of all but GETs. A node of 0.4.0 refuses it, where it would ignore a header.
 pub(super) const MODEL: &str = "model";
 
 /// Refuses a request that names a model, unless the collection names the same.

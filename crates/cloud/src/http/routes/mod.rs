@@ -90,10 +90,10 @@ async fn relay_unchanged(
 }
 
 async fn check_query(State(known): State<&str>, request: Request, next: Next) -> Response {
-    let known = match (request.method(), known) {
-        (&Method::POST, "") => MODEL.into(),
-        (&Method::POST, _) => format!("{known}&{MODEL}"),
-        _ => known.into(),
+    let known = match (request.method().is_safe(), known) {
+        (true, _) => known.into(),
+        (false, "") => MODEL.into(),
+        (false, _) => format!("{known}&{MODEL}"),
     };
     match cellsync_server::check_query(request.uri(), &known) {
         Ok(()) => next.run(request).await,

@@ -4,8 +4,8 @@
 set -eu
 folder=$1 version=$2 package=$3
 
-[ ! -x "$folder/bin/cargo" ] || exit 0
 mkdir -p "$(dirname "$folder")"
-# CI's steps take turns, since several would unpack one package into micromamba's cache at once.
-flock "$(dirname "$folder")/install-rust.lock" \
-    micromamba create -q -y -p "$folder" -c conda-forge "rust=$version" "$package=$version"
+# CI's steps take turns, since they share micromamba's cache, and some share a folder.
+exec 9> "$(dirname "$folder")/install-rust.lock"
+flock 9
+[ -x "$folder/bin/cargo" ] || micromamba create -q -y -p "$folder" -c conda-forge "rust=$version" "$package=$version"

@@ -9,6 +9,8 @@ info:
     429 and 503 come with `Retry-After`. An empty body where one is expected, an unknown
     field and an unknown query parameter are refused with 400.
 
+    Every POST, PUT and DELETE takes the query parameter `model`. It is then refused with 409, unless the collection names that embedding model.
+
     Devices use a binary protocol under `/sync/v1`, which is not described here.
 servers:
   - url: http://127.0.0.1:7700
@@ -18,7 +20,7 @@ security:
 paths:
   /healthz:
     get:
-      summary: Answers 200 while the node can reach the store, and 503 while it can't or while it stands aside
+      summary: Answers 200 while the node can read the store, and 503 while it can't, stands aside, or can't write as others do
       security: []
       responses:
         "200": {$ref: "#/components/responses/Done"}
@@ -190,6 +192,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Lets the captures before a cursor expire, once they have passed their retention
+      security: [{key: [reviewer]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
@@ -202,6 +205,122 @@ paths:
             example: {cursor: 0-0-00000000}
       responses:
         "200": {$ref: "#/components/responses/Done"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Stores a file of up to 32 MiB, which the region's tablets can read
+      description: Every call about files answers 409 `no_file_store` on a node that was started without `--files`.
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: It is stored. Storing the same bytes again gives the same name.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [name]
+                properties: {name: {$ref: "#/components/schemas/FileName"}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: A page of the region's files, by name
+      security: [{key: [read_only]}]
+      parameters:
+        - {name: after, in: query, schema: {$ref: "#/components/schemas/FileName"}, description: The last page's `next`.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: Each name once.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [files, next]
+                properties:
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [name, bytes, time, shared]
+                      properties:
+                        name: {$ref: "#/components/schemas/FileName"}
+                        bytes: {type: integer}
+                        time: {type: string, format: date-time, description: When it was last uploaded or shared.}
+                        shared: {type: boolean, description: Whether the region's tablets can read it.}
+                  next: {type: [string, "null"], description: It is null on the last page.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/{file}:
+    parameters:
+      - {$ref: "#/components/parameters/region"}
+      - {name: file, in: path, required: true, schema: {$ref: "#/components/schemas/FileName"}}
+    get:
+      summary: A file's bytes, whether or not it is shared
+      description: It answers 404 until the file's tablet has sent it, and 500 if the stored bytes lack their hash.
+      security: [{key: [read_only]}]
+      responses:
+        "200":
+          description: The whole file.
+          content: {application/octet-stream: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/share:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Lets the region's tablets read files that one of them has sent
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [names]
+              properties: {names: {$ref: "#/components/schemas/FileNames"}}
+            example: {names: [6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85]}
+      responses:
+        "200":
+          description: Each name once. A tablet may have yet to send those that are `missing`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [shared, missing]
+                properties:
+                  shared: {$ref: "#/components/schemas/FileNames"}
+                  missing: {$ref: "#/components/schemas/FileNames"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/files/delete:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Deletes files for good, either by their `names` or all from `before` a time
+      description: No log remembers it. So a repeat may count fewer, and deletes a file that has been stored again since.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                names: {$ref: "#/components/schemas/FileNames"}
+                before: {type: string, format: date-time, description: It is compared with each file's `time`.}
+                keep_shared: {type: boolean, default: false, description: Deletes only what the office alone can read.}
+                dry_run: {type: boolean, default: false, description: Only counts them.}
+            example: {before: "2020-01-01T00:00:00Z", keep_shared: true}
+      responses:
+        "200":
+          description: How many files it found to delete.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [deleted]
+                properties: {deleted: {type: integer}}
+        "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/conflicts:
     parameters: [{$ref: "#/components/parameters/region"}]
@@ -296,6 +415,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Makes records of those held captures that are live at that point in the log
+      security: [{key: [reviewer]}]
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       requestBody:
         content:
@@ -380,6 +500,70 @@ paths:
             example: {vector: [0.1, 0.7, 0.2, 0.4], k: 5, filter: {kind: [photo, note]}}
       responses:
         "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/list:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: A page of the records that match, with no vectors
+      description: The order is the same in every version, so paging gives a record once. Held captures are not records.
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {type: [object, "null"], description: "Any of the forms in filters.md."}
+                after: {type: [string, "null"], description: The `next` of the page before.}
+                limit: {type: [integer, "null"], minimum: 1, maximum: 10000, default: 1000}
+            example: {limit: 100}
+      responses:
+        "200":
+          description: A page. The last has a null `next`.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, records, next]
+                properties:
+                  version: {type: integer}
+                  records:
+                    type: array
+                    items: {type: object, additionalProperties: false, required: [id, payload], properties: {id: {type: string}, payload: {}}}
+                  next: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/count:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Counts exactly the records that match
+      security: [{key: [read_only]}]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                filter: {type: [object, "null"], description: "Any of the forms in filters.md."}
+                by: {type: [string, "null"], description: "A field or a path, with up to 100,000 values among the matches."}
+            example: {filter: {manual: ups-3}, by: edition}
+      responses:
+        "200":
+          description: How many records match, and how many of those have each value, largest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, count, groups]
+                properties:
+                  version: {type: integer}
+                  count: {type: integer}
+                  groups:
+                    type: array
+                    items: {type: object, additionalProperties: false, required: [value, count], properties: {value: {}, count: {type: integer}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/search:
     post:
@@ -470,7 +654,9 @@ paths:
     get:
       summary: Every record of one version, as it was given
       security: [{key: [read_only]}]
-      parameters: [{$ref: "#/components/parameters/checkedEnd"}]
+      parameters:
+        - {$ref: "#/components/parameters/checkedEnd"}
+        - {name: vectors, in: query, description: "If false, a line has only `id` and `payload`.", schema: {type: boolean, default: true}}
       responses:
         "200": {description: One record on each line., content: {application/jsonl: {}}}
         default: {$ref: "#/components/responses/Error"}
@@ -806,7 +992,7 @@ paths:
 
 components:
   securitySchemes:
-    key: {type: http, scheme: bearer, description: An admin key may do all that a read-only key may.}
+    key: {type: http, scheme: bearer, description: "An admin's key may do all that a reviewer's may, and that all that a read-only key may."}
     keyAsPassword: {type: http, scheme: basic, description: "Any name, with a key as the password."}
   parameters:
     region: {name: region, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -893,6 +1079,8 @@ components:
                 properties: {code: {type: string}, message: {type: string}}
   schemas:
     Name: {type: string, pattern: "^[A-Za-z0-9_-][A-Za-z0-9._-]{0,63}$"}
+    FileName: {type: string, pattern: "^[0-9a-f]{64}$", description: The BLAKE3 hash of the file's bytes.}
+    FileNames: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/FileName"}}
     Regions:
       description: What a device searches. It writes to the first.
       type: array
@@ -901,7 +1089,7 @@ components:
     Vector: {type: array, minItems: 2, maxItems: 4096, items: {type: number, format: float}}
     Versions: {type: object, additionalProperties: {type: integer}}
     CaptureMode: {enum: [share, hold]}
-    Role: {enum: [admin, read_only]}
+    Role: {enum: [admin, reviewer, read_only]}
     First:
       type: object
       description: >-

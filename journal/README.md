@@ -82,6 +82,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [grafting-a-lost-store](grafting-a-lost-store.md) | A restore grafts the lost logs, and uses no date. |
 | [damaged-blobs](damaged-blobs.md) | A damaged blob is made again, and stops no region. |
 | [seats-and-appointments](seats-and-appointments.md) | One mechanism of admission for overload. |
+| [the-start-of-a-shift-change](the-start-of-a-shift-change.md) | A returning tablet makes two handshakes, and waiting for those costs no seat. |
 | [tls-under-overload](tls-under-overload.md) | TLS on a cloud that is short of processor time. |
 | [own-http-under-s3](own-http-under-s3.md) | The S3 library runs on an HTTP client of our own. |
 | [stored-uploads](stored-uploads.md) | Any node stores an upload, and the region's writer only orders it. |
@@ -117,6 +118,7 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 | [light-clients](light-clients.md) | The load test's clients run a tablet's own sync. |
 | [fleet-scale](fleet-scale.md) | What broke first as the fleet grew. |
 | [gathering-uploads](gathering-uploads.md) | A node wakes once for an upload, and keeps little for a slow link. |
+| [what-an-upload-costs](what-an-upload-costs.md) | Uploads go to their region's writer, a stream has one task, and a writer reads no slot back. |
 | [sharing-the-stores-reads](sharing-the-stores-reads.md) | Polls share commits, and writers check witnesses. |
 | [whole-fleet](whole-fleet.md) | Why two shift changes of 40,000 clients missed their targets. |
 | [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |
@@ -138,7 +140,6 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [One claim on a store](one-claim-on-a-store.md)
 - [Records whose hashes collide](records-that-collide.md)
 - [Stopping by proof](stopping-by-proof.md)
-- [Searching by bit planes](bit-planes.md)
 - [Each open is dated once](dating-opens.md)
 - [A resend counts as earlier than the restored store's admin writes](resends.md)
 - [The whole fleet on one machine](the-fleet-on-one-machine.md)
@@ -150,10 +151,20 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 ## Release 0.5.0
 
 - [Listing conflicts](listing-conflicts.md)
+- [Seeding an open device, and changing the model](seeding-an-open-device.md)
+- [Files, named by their hash](files.md)
+- [Reviewers' keys, lists, and the check of a model](the-back-office.md)
 - [Repairing a store from a backup](repair-from-a-backup.md)
 - [Searching by bit planes](bit-planes.md)
 - [Full codes under a memory cap](codes-under-a-cap.md)
+- [Outlines](outlines.md)
+- [What loading a region costs](load-cost.md)
+- [Where a search's time goes](where-a-searchs-time-goes.md)
 - [The kernels for bit planes](plane-kernels.md)
 - [How many disagreements a test by planes allows](plane-table.md)
+- [Spreading the planes' risk](spreading-the-planes-risk.md)
+- [Planes on a slow core](planes-on-a-slow-core.md)
 - [Seats and appointments](seats-and-appointments.md)
+- [A store that only reads](a-store-that-only-reads.md)
 - [The first runs of 40,000 clients on one machine](forty-thousand-on-one-machine.md)
+- [The whole fleet across machines, and what its driver costs](the-fleet-across-machines.md)

@@ -75,6 +75,8 @@ fun main(args: Array<String>) {
                 last = progress
             }
         }
+        refused<CellsyncException.Invalid> { device.seed("no such bundle") }
+        check(device.seed(System.getenv("CELLSYNC_TEST_BUNDLE")).count == 3uL)
         val status = device.sync(MINUTE, watcher = watcher)
         check(status.pending == 0uL && status.count == 3uL && status.complete) { status }
         check(status.lastSyncMs != null && !status.revoked) { status }
@@ -95,6 +97,15 @@ fun main(args: Array<String>) {
         check(device.search(text = "Photo").hits.single().id == own.id)
         val counted = device.count(by = "kind")
         check(counted.count == 3uL && counted.groups == listOf(GroupCount("\"photo\"", 1uL))) { counted }
+
+        val picture = "abc".toByteArray()
+        val name = device.putFile(picture)
+        val unknown = "0".repeat(64)
+        device.wantFiles(listOf(name, unknown))
+        check(device.status().pendingFiles == 1uL && device.status().wantedFiles == 1uL)
+        check(device.sync(MINUTE, files = true).pendingFiles == 0uL)
+        check(device.file(name).contentEquals(picture) && device.file(unknown) == null)
+        refused<CellsyncException.Invalid> { device.putFile(ByteArray(256 * 1024 + 1)) }
         println("synced to ${status.versions}; the nearest record is ${best.id}")
     }
 }

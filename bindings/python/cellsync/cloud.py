@@ -20,14 +20,18 @@ from urllib.parse import quote, urlencode
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._convert import as_column, as_matrix, as_names, as_regions, as_vector, to_json
+from ._convert import as_bytes, as_column, as_matrix, as_names, as_regions, as_vector, to_json
 from ._enrolments import Roster, enrolment_requests
 from ._http import LAYOUT, Connection, save_stream
+from ._native import file_name
 from .errors import CloudError, Error, InvalidError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
-_AUDIT_PAGE = 10_000
+_AUDIT_PAGE = _LIST_PAGE = 10_000
+_FILES_PAGE = 10_000
+_MAX_FILE_NAMES = 1000
+_MAX_FILE_BYTES = 32 << 20
 _OTHER_FORMATS = re.compile(
     r"\.(7z|arrow|avro|br|bz2|csv|db|duckdb|feather|gz|h5|hdf5|ipc|lz4|mat|np[yz]|ods|orc|parquet"
     r"|pickle|pkl|pq|pth?|rar|safetensors|sqlite|tar|tgz|tsv|[bfi]vecs|xlsx?|xml|xz|zip|zstd?)"
@@ -41,6 +45,13 @@ class Original(NamedTuple):
 
     id: str
     vector: NDArray[np.float32]
+    payload: Any
+
+
+class Listed(NamedTuple):
+    """A record without its vector."""
+
+    id: str
     payload: Any
 
 
@@ -104,6 +115,25 @@ class Promoted(NamedTuple):
     """Those that are deleted, expired, unknown or records already, or have another live capture."""
 
 
+class FileInfo(NamedTuple):
+    """One of a region's files."""
+
+    name: str
+    bytes: int
+    time: datetime
+    """When it was last uploaded or shared."""
+    shared: bool
+    """Whether the region's tablets can read it."""
+
+
+class SharedFiles(NamedTuple):
+    """What became of the files that were to be shared."""
+
+    shared: list[str]
+    missing: list[str]
+    """Those of which the cloud has no sound copy. A tablet may have yet to send them."""
+
+
 class AuditPage(NamedTuple):
     """Some admin writes, oldest first, each with its `time`, `key`, `action` and `region`."""
 
@@ -127,6 +157,9 @@ class Cloud:
     for load or the network is sent again, to each URL in turn if `url` has several with commas
     between. So is one that gets no answer in 15 s, or a download in 120 s. That wait then doubles,
     up to `timeout_s`. A write takes effect once.
+
+    With `model`, writes and searches raise `ConflictError` unless the collection names that
+    embedding model. Only the collection's settings can be changed regardless.
     """
 
     def __init__(
@@ -136,13 +169,14 @@ class Cloud:
         *,
         ca: str | os.PathLike[str] | None = None,
         timeout_s: float = 600.0,
+        model: str | None = None,
     ) -> None:
         url = url or os.environ.get("CELLSYNC_URL")
         key = key or os.environ.get("CELLSYNC_ADMIN_KEY")
         ca = ca or os.environ.get("CELLSYNC_CA")
         if not url or not key:
             raise InvalidError("give url and key, or set CELLSYNC_URL and CELLSYNC_ADMIN_KEY")
-        self._http = Connection(url, key, ca, timeout_s)
+        self._http = Connection(url, key, ca, timeout_s, model)
 
     @property
     def url(self) -> str:
@@ -226,6 +260,22 @@ class Cloud:
     def record(self, region: str, id: str) -> Original:
         record = self._http.call("GET", _path("regions", region, "records", id))
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
+
+    def records(self, region: str, filter: Mapping[str, Any] | None = None) -> Iterator[Listed]:
+        """The records that match, each once. A loop may delete or patch them as it goes."""
+        path, after = _path("regions", region, "list"), None
+        while True:
+            page = self._http.call("POST", path, filter=filter, after=after, limit=_LIST_PAGE)
+            yield from (Listed(record["id"], record["payload"]) for record in page["records"])
+            if (after := page["next"]) is None:
+                return
+
+    def count(
+        self, region: str, filter: Mapping[str, Any] | None = None, *, by: str | None = None
+    ) -> dict[str, Any]:
+        """The `count` of the records that match, their `groups` by a field, and the `version`."""
+        path = _path("regions", region, "count")
+        return self._http.call_for("count", "POST", path, filter=filter, by=by)
 
     def search(
         self,
@@ -383,18 +433,84 @@ class Cloud:
         """Let the captures before a page's `next` expire, once they have passed their retention."""
         self._http.write("POST", _path("regions", region, "captures", "ack"), cursor=cursor)
 
-    def export(self, region: str, file: str | os.PathLike[str]) -> None:
+    def put_file(self, region: str, data: bytes | bytearray | memoryview) -> str:
+        """Store a file of up to 32 MiB for the region's tablets, and return its name."""
+        body = as_bytes(data)
+        if len(body) > _MAX_FILE_BYTES:
+            raise InvalidError(f"the file has {len(body)} bytes, which is over 32 MiB")
+        name = file_name(body)
+        if self._http.call_with("POST", _path("regions", region, "files"), body) != {"name": name}:
+            raise CloudError(f"the file {name} was altered on its way")
+        return name
+
+    def file(self, region: str, name: str) -> bytes:
+        """A file, shared or not. It raises `NotFoundError` until its tablet has sent it."""
+        if not re.fullmatch("[0-9a-f]{64}", name):
+            raise InvalidError(f"{name[:80]!r} is no file's name")
+        data = self._http.download(_path("regions", region, "files", name))
+        if file_name(data) != name:
+            raise CloudError(f"the file {name} was altered on its way")
+        return data
+
+    def share_files(self, region: str, names: str | Iterable[str]) -> SharedFiles:
+        """Let the region's tablets read files that one of them has sent."""
+        path, outcome = _path("regions", region, "files", "share"), SharedFiles([], [])
+        for some in _batches_of_files(names):
+            answer = self._http.call_for("shared", "POST", path, names=some)
+            outcome.shared.extend(answer["shared"])
+            outcome.missing.extend(answer["missing"])
+        return outcome
+
+    def files(self, region: str) -> Iterator[FileInfo]:
+        """The region's files, by name. They are fetched a page at a time."""
+        query: dict[str, object] = {"limit": _FILES_PAGE}
+        while query.get("after", "") is not None:
+            path = f"{_path('regions', region, 'files')}?{urlencode(query)}"
+            page = self._http.call_for("files", "GET", path)
+            for one in page["files"]:
+                yield FileInfo(one["name"], one["bytes"], _time(one["time"]), one["shared"])
+            query["after"] = page["next"]
+
+    # `keep_shared` and `dry_run`: crates/admin/src/files.rs says why they are off by default.
+    def delete_files(
+        self,
+        region: str,
+        names: str | Iterable[str] | None = None,
+        *,
+        before: datetime | None = None,
+        keep_shared: bool = False,
+        dry_run: bool = False,
+    ) -> int:
+        """Delete files for good, by their `names` or all from `before` a time. Return how many."""
+        if (names is None) == (before is None):
+            raise InvalidError("give either names or before")
+        asked: list[dict[str, object]] = []
+        if names is not None:
+            asked += [{"names": some} for some in _batches_of_files(names)]
+        if before is not None:
+            asked.append({"before": before.astimezone().isoformat()})
+        path = _path("regions", region, "files", "delete")
+        answers = (
+            self._http.call_for(
+                "deleted", "POST", path, keep_shared=keep_shared, dry_run=dry_run, **which
+            )
+            for which in asked
+        )
+        return sum(answer["deleted"] for answer in answers)
+
+    def export(self, region: str, file: str | os.PathLike[str], *, vectors: bool = True) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made.
 
-        A name that promises another format is refused.
+        Without `vectors` it has only ids and payloads. A name of another format is refused.
         """
         if _OTHER_FORMATS.fullmatch(Path(file).suffix.lower()):
             raise InvalidError(
                 f"{file} would get plain JSON Lines: end the name in .jsonl, or use "
                 "`cellsync export` for Parquet or gzip"
             )
+        path = _path("regions", region, "export") + ("" if vectors else "?vectors=false")
         with _whole_file(file) as out:
-            if not save_stream(self._http.stream(_path("regions", region, "export")), out):
+            if not save_stream(self._http.stream(path), out):
                 raise CloudError("the export broke off")
 
     def bundle(self, region: str, file: str | os.PathLike[str]) -> None:
@@ -498,11 +614,18 @@ class Cloud:
 
     # `read_only`: Off by default, as most keys are made to write. It limits the harm of a leaked
     # key, which is no gain to measure. Turn it on for dashboards and metrics. It has no journal
-    # entry.
-    def create_key(self, name: str | None = None, *, read_only: bool = False) -> str:
-        """Return a new key, which can't be shown again. The audit shows its `name`."""
+    # entry. `reviewer` is the same for review tools. See journal/the-back-office.md.
+    def create_key(
+        self, name: str | None = None, *, read_only: bool = False, reviewer: bool = False
+    ) -> str:
+        """Return a new key, which can't be shown again. The audit shows its `name`.
+
+        A `reviewer` can read, promote, acknowledge and share files, and change nothing else.
+        """
+        if read_only and reviewer:
+            raise InvalidError("a key is either read_only or a reviewer's")
         named = {} if name is None else {"name": name}
-        role = "read_only" if read_only else "admin"
+        role = "read_only" if read_only else "reviewer" if reviewer else "admin"
         return str(self._http.call("POST", "keys", role=role, **named)["key"])
 
     def list_keys(self) -> list[dict[str, Any]]:
@@ -562,6 +685,11 @@ def _query(
 def _path(*segments: str) -> str:
     # The dots too, or the ids "." and ".." would be taken for steps in the path.
     return "/".join(quote(segment, safe="").replace(".", "%2E") for segment in segments)
+
+
+def _batches_of_files(names: str | Iterable[str]) -> list[list[str]]:
+    distinct = list(dict.fromkeys(as_names(names)))
+    return [distinct[at : at + _MAX_FILE_NAMES] for at in range(0, len(distinct), _MAX_FILE_NAMES)]
 
 
 def _position(cursor: str) -> int:

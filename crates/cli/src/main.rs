@@ -12,8 +12,10 @@ mod download;
 mod enroll;
 mod eval;
 mod export;
+mod files;
 mod import;
 mod input;
+mod listing;
 mod records;
 mod recovery;
 mod search;
@@ -51,8 +53,12 @@ enum Command {
     Import(import::Args),
     /// Search a region in the cloud, or a running tablet
     Search(Box<search::Search>),
-    /// Count a running tablet's records, in all or by a field
+    /// Count the records of a region or a running tablet, in all or by a field
     Count(search::Count),
+    /// Print the ids and payloads of a region's records that match a filter
+    List(listing::List),
+    /// Delete records, by their ids or by a filter
+    Delete(listing::Delete),
     /// Replace the payloads of some records
     Patch(records::Patch),
     /// Make a new version with the records of an earlier one
@@ -67,6 +73,8 @@ enum Command {
     Conflicts(records::Conflicts),
     /// Let the captures before a cursor expire
     Ack(records::Ack),
+    /// Store, get, share, list and delete a region's photos and manuals
+    Files(files::Args),
     /// Enrol a device and print its token, or enrol all those of a CSV file
     Enroll(enroll::Args),
     /// Give a device other regions
@@ -115,6 +123,8 @@ impl Command {
             Command::Import(args) => run(args.run()),
             Command::Search(args) => run(args.run()),
             Command::Count(args) => run(args.run()),
+            Command::List(args) => run(args.run()),
+            Command::Delete(args) => run(args.run()),
             Command::Patch(args) => run(args.run()),
             Command::Rollback(args) => run(args.run()),
             Command::Captures(args) => run(args.run()),
@@ -122,6 +132,7 @@ impl Command {
             Command::Lookup(args) => run(args.run()),
             Command::Conflicts(args) => run(args.run()),
             Command::Ack(args) => run(args.run()),
+            Command::Files(args) => run(args.run()),
             Command::Audit(args) => run(args.run()),
             Command::Enroll(args) => run(args.run()),
             Command::Reassign(args) => run(args.run()),

@@ -13,8 +13,10 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
+use cellsync_host::files::insist;
 use cellsync_host::{
-    Host, RealDisk, WholeFile, block_sigpipe, lower_priority, with_default_floats,
+    Disk, Host, RealDisk, WholeFile, block_sigpipe, is_unreadable, lower_priority,
+    with_default_floats,
 };
 use cellsync_protocol::Collection;
 use cellsync_protocol::json_text::names_other_format;
@@ -76,8 +78,16 @@ impl Device {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         // No search can run before this returns, so seeding and recovery get every core, at the
         // caller's own priority.
-        let urgent = Some(pool(cores, || {})?);
-        let engine = Engine::open_with(Host::real(), transport, dir, &options, urgent)?;
+        let open = |host| {
+            Engine::open_with(host, transport.clone(), dir, &options, Some(pool(cores, || {})?))
+        };
+        let engine = open(Host::real()).or_else(|error| {
+            if !has_disk_stopped(&error, dir) {
+                return Err(error);
+            }
+            tracing::warn!(%error, "the disk fails every change, so this open only reads");
+            open(Host::real().read_only()).or(Err(error))
+        })?;
         for path in options.seed.iter().chain(&options.more_seeds) {
             engine.seed_from(&RealDisk, path, options.seed_watcher.as_ref())?;
         }
@@ -91,11 +101,19 @@ impl Device {
             .on_thread_start(lower_priority)
             .build()?;
         let (handle, closing) = (runtime.handle().clone(), CancellationToken::new());
+        for path in options.seed.iter().chain(&options.more_seeds) {
+            // The app may change its working directory.
+            let path = std::path::absolute(path).unwrap_or_else(|_| path.clone());
+            if let Some(seeding) = engine.seed_after_move(Arc::new(RealDisk), path) {
+                runtime.spawn(seeding);
+            }
+        }
         runtime.spawn(supervise(engine.clone(), |engine| engine.maintain_forever().boxed()));
         runtime.spawn(supervise(engine.clone(), |engine| trim_heap_forever(engine).boxed()));
         if options.auto_sync {
             runtime.spawn(supervise(engine.clone(), |engine| engine.upload_forever().boxed()));
             runtime.spawn(supervise(engine.clone(), |engine| engine.download_forever().boxed()));
+            runtime.spawn(supervise(engine.clone(), |engine| engine.move_files_forever().boxed()));
         }
         let closed = closing.clone().cancelled_owned();
         let driver = thread::Builder::new().name("cellsync-sync".into()).spawn(move || {
@@ -168,6 +186,23 @@ impl Device {
         self.with(|engine| engine.count(request))
     }
 
+    /// Saves a file of up to [`crate::MAX_TABLET_FILE_BYTES`], and returns its name for a payload to
+    /// mention. From then on it survives a crash, and stays until the cloud has confirmed it.
+    pub fn put_file(&self, bytes: &[u8]) -> Result<String> {
+        self.with(|engine| engine.put_file(bytes))
+    }
+
+    /// A file's bytes, if the device has them and they are sound. It never waits for the network.
+    pub fn file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.with(|engine| engine.file(name))
+    }
+
+    /// Has files fetched into the cache once the link is free, before those of earlier calls. A name
+    /// stays wanted through restarts, until one of the device's regions shares its file.
+    pub fn want_files(&self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.with(|engine| engine.want_files(names))
+    }
+
     /// How the device stands.
     pub fn status(&self) -> Result<Status> {
         self.with(|engine| Ok(engine.status()))
@@ -186,14 +221,55 @@ impl Device {
 
     /// [`Device::sync_with`] for any async runtime. The work runs on the device's own threads, and
     /// stops if the future is dropped. The watcher runs in the future.
-    pub async fn sync_async(&self, mut options: SyncOptions) -> Result<Status> {
+    pub async fn sync_async(&self, options: SyncOptions) -> Result<Status> {
+        self.run_sync(options, |engine, options| engine.sync(options).boxed()).await
+    }
+
+    /// A [`Device::sync_with`] that goes on until the cloud has confirmed every file, and has been asked
+    /// for every wanted one. With `auto_sync`, files also move without it.
+    pub fn sync_files(&self, options: SyncOptions) -> Result<Status> {
+        block_on(tokio::task::unconstrained(self.sync_files_async(options)))
+    }
+
+    /// [`Device::sync_files`] for any async runtime.
+    pub async fn sync_files_async(&self, options: SyncOptions) -> Result<Status> {
+        self.run_sync(options, |engine, options| engine.sync_files(options).boxed()).await
+    }
+
+    /// Installs a file from `cellsync bundle`, while searches, adds and uploads go on and downloads
+    /// wait. If its region isn't the device's, it first asks the cloud whether the device has moved.
+    ///
+    /// Closing or a wipe stops it. What it has installed stays, for the next call or sync to finish.
+    pub fn seed(&self, bundle: impl AsRef<Path>) -> Result<Status> {
+        self.seed_with(bundle, SyncOptions::default())
+    }
+
+    /// A seeding that can be cancelled, timed and watched as a sync can. It has no use for `max_bytes`.
+    pub fn seed_with(&self, bundle: impl AsRef<Path>, options: SyncOptions) -> Result<Status> {
+        block_on(tokio::task::unconstrained(self.seed_async(bundle.as_ref(), options)))
+    }
+
+    /// [`Device::seed_with`] for any async runtime. It stops if the future is dropped.
+    pub async fn seed_async(&self, bundle: &Path, options: SyncOptions) -> Result<Status> {
+        let path = bundle.to_owned();
+        self.run_sync(options, |engine, options| {
+            engine.seed_in_turn(Arc::new(RealDisk), path, options).boxed()
+        })
+        .await
+    }
+
+    async fn run_sync(
+        &self,
+        mut options: SyncOptions,
+        sync: impl FnOnce(&Engine, SyncOptions) -> BoxFuture<'_, Result<Status>> + Send + 'static,
+    ) -> Result<Status> {
         // On the device's own thread, a watcher that closes or syncs would wait for itself.
         // Only the newest report waits for it, so that a slow one can't fall ever further behind.
         let (sender, mut reports) = watch::channel(Default::default());
         let relay: Watcher = Arc::new(move |progress| _ = sender.send(progress));
         let watcher = options.watcher.as_mut().map(|watcher| std::mem::replace(watcher, relay));
         let engine = self.with(|engine| Ok(engine.clone()))?;
-        let task = self.runtime.spawn(async move { engine.sync(options).await });
+        let task = self.runtime.spawn(async move { sync(&engine, options).await });
         let task = AbortOnDropHandle::new(task);
         while let Some(watcher) = &watcher
             && reports.changed().await.is_ok()
@@ -251,6 +327,13 @@ impl Device {
         file.finish()?;
         Ok(exported)
     }
+}
+
+/// Whether an open has failed because the file system has stopped. After a fault f2fs doesn't turn
+/// read-only as others do, but answers each change and each sync with EIO until it is mounted anew.
+fn has_disk_stopped(error: &Error, dir: &Path) -> bool {
+    matches!(error, Error::Io(error) if is_unreadable(error))
+        && insist(|| RealDisk.sync_dir(dir)).is_err_and(|error| is_unreadable(&error))
 }
 
 impl Drop for Device {

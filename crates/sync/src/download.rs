@@ -1,5 +1,7 @@
 //! Polling a region, and taking the step that the cloud names.
 
+mod seeding;
+
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -167,12 +169,14 @@ impl<T: Tablet> Syncer<T> {
         if self.gives_way_to_first_records(&mut turn, region, given_up) {
             return Ok(Outcome { must_wait: true, ..Outcome::default() });
         }
-        turn.lane().wait(self.link.ready_for_downloads()).await;
-        let began = Instant::now();
-        let mut outcome = self.download_in(&mut turn, region, held).await;
-        if let Err(Failure::Local(_)) = outcome {
-            region.note_stuck();
-        }
+        let (began, mut outcome) = tokio::select! {
+            biased;
+            ended = async {
+                turn.lane().wait(self.link.ready_for_downloads()).await;
+                (Instant::now(), self.download_in(&mut turn, region, held).await)
+            } => ended,
+            () = self.seeding_waits.notified() => return Ok(Outcome::default()),
+        };
         let first = turn.first_records(region);
         if let Err(failure) = &outcome
             && let Some(order) = self.order_after(region, failure, began, first, budget).await
@@ -342,7 +346,8 @@ impl<T: Tablet> Syncer<T> {
         if !self.is_followed(region) {
             return Ok(Outcome::default());
         }
-        if decision != Decision::Forked && self.surveyed.lock().is_void() {
+        let skips_survey = matches!(&decision, Decision::Step(it) if self.skips_survey(region, it));
+        if decision != Decision::Forked && !skips_survey && self.surveyed.lock().is_void() {
             let polled = exchange_ms.map(|exchange_ms| (&standing, exchange_ms));
             Box::pin(self.survey_before_installing(polled, &turn.budget)).await?;
             if !self.hear(&standing) {
@@ -366,7 +371,12 @@ impl<T: Tablet> Syncer<T> {
                 let goal = self.goal(&**region).map_or(head, |goal| goal.min(head));
                 self.goals.lock().insert(region.name().clone(), goal);
                 let reaches_head = step.target.version >= head;
-                self.take_step(turn, region, step, None).await? && reaches_head
+                let is_last = self.take_step(turn, region, step, None).await?;
+                if skips_survey {
+                    // Nothing is settled without one.
+                    return Ok(Outcome::default());
+                }
+                is_last && reaches_head
             }
             Decision::Wait { head } => {
                 let head = head.map(|version| Head { version, named_ms });
@@ -380,9 +390,10 @@ impl<T: Tablet> Syncer<T> {
         };
         if is_in_step {
             // No delete waits for this, and settling would let those adds expire.
-            if region.has_doubts(Doubt::IsHeld) {
-                Box::pin(self.ask_about_doubts(region, Doubt::IsHeld, DOUBTS_BYTES, &turn.budget))
-                    .await?;
+            let mut doubts = [Doubt::IsHeld, Doubt::IsMissing].into_iter();
+            if let Some(doubt) = doubts.find(|&doubt| region.has_doubts(doubt)) {
+                Box::pin(self.ask_about_doubts(region, doubt, DOUBTS_BYTES, &turn.budget)).await?;
+                self.tablet.upload_is_due().notify_one();
                 return Ok(Outcome::default());
             }
             region.settle(head, cursor.confirmed, keep_captures);
@@ -485,7 +496,10 @@ impl<T: Tablet> Syncer<T> {
         match &answer {
             Ok(Answer::Reply(reply)) => {
                 self.tablet.note(Contact::Accepted);
-                self.hear(&reply.standing);
+                if self.hear(&reply.standing) && reply.next != Next::Unassigned {
+                    region.note_mode(reply.next_round_ms.is_some());
+                }
+                self.note_receipts(region, reply);
                 let next_round = reply.next_round_ms.map(|ms| Duration::from_millis(ms.into()));
                 if self.rounds.lock().learn(region.name(), next_round) {
                     self.tablet.upload_is_due().notify_one();
@@ -530,7 +544,9 @@ impl<T: Tablet> Syncer<T> {
         step: Step,
         download: Option<<T::Region as Region>::Download>,
     ) -> Attempt<bool> {
-        Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
+        if !self.skips_survey(region, &step) {
+            Box::pin(self.survey_before_installing(None, &turn.budget)).await?;
+        }
         let download = match download {
             Some(download) => download,
             None => {

@@ -130,11 +130,15 @@ pub struct Syncer<T: Tablet> {
     pub(crate) hold_length: Mutex<HoldLength>,
     /// Has held polls check that they still tell the truth about the device.
     pub(crate) changed: Notify,
+    /// Has a download give its turn to a seeding.
+    pub(crate) seeding_waits: Notify,
     /// Ends the loops' pauses, once an attempt has succeeded after a failure.
     mended: Notify,
     shared_backoffs: Mutex<SharedBackoffs>,
     /// What is going wrong now.
     errors: Mutex<BTreeMap<Activity, String>>,
+    /// The regions whose downloads are failing on the device, and so don't hold files back.
+    pub(crate) stuck: Mutex<BTreeSet<Arc<str>>>,
 }
 
 #[derive(Default)]
@@ -201,8 +205,10 @@ impl<T: Tablet> Syncer<T> {
             hold_length: Mutex::default(),
             mended: Notify::new(),
             changed: Notify::new(),
+            seeding_waits: Notify::new(),
             shared_backoffs: Mutex::default(),
             errors: Mutex::default(),
+            stuck: Mutex::default(),
         })
     }
 
@@ -358,6 +364,7 @@ impl<T: Tablet> Syncer<T> {
         activity: Activity,
         outcome: &Attempt<V>,
     ) {
+        self.note_for_files(&activity, outcome);
         let failure = outcome.as_ref().err();
         match failure {
             Some(Failure::Budget) => return,

@@ -3,6 +3,7 @@
 mod access;
 mod builder;
 mod bulk;
+mod files;
 mod operations;
 mod patience;
 mod regions;
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
-pub use builder::{client_builder, http_client};
+pub use builder::{client_builder, http_client, with_authorities};
 use bytes::Bytes;
 use cellsync_host::Host;
 use cellsync_protocol::Digest;
@@ -47,6 +48,7 @@ pub struct Client {
     urls: Arc<[Url]>,
     turn: Arc<AtomicUsize>,
     key: Key,
+    model: Option<Arc<str>>,
 }
 
 /// Why a request failed.
@@ -75,6 +77,9 @@ pub enum ClientError {
     /// A download ended before the cloud had sent all of it.
     #[error("the download broke off: the node or its store failed, or the connection was cut")]
     Cut,
+    /// A file's bytes were changed between the client and the cloud.
+    #[error("the file {0} was altered on its way")]
+    Altered(crate::FileName),
     /// A download couldn't be saved.
     #[error("cannot save the download: {0}")]
     Save(#[from] std::io::Error),
@@ -106,10 +111,16 @@ impl Client {
         // Without TLS, a proxy that the environment names would be shown the key, even on loopback.
         let is_secure = urls.iter().all(|url| url.scheme() == "https");
         let build = |http: ClientBuilder| if is_secure { http } else { http.no_proxy() }.build();
-        let http = http_client(ca_pem).and_then(build).map_err(|error| {
-            ClientError::Setup(format!("cannot use the certificate authority: {error}"))
-        })?;
-        Ok(Client { http, urls, turn: Arc::default(), key })
+        let needs_tls = urls.iter().any(|url| url.scheme() == "https");
+        let http = with_authorities(ca_pem, needs_tls, |pem| build(http_client(pem)?));
+        let http = http.map_err(ClientError::Setup)?;
+        Ok(Client { http, urls, turn: Arc::default(), key, model: None })
+    }
+
+    /// A client whose writes and searches are refused with 409, unless the collection names this
+    /// embedding model. It can still change the collection's settings.
+    pub fn for_model(self, model: &str) -> Client {
+        Client { model: Some(model.into()), ..self }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
@@ -138,11 +149,14 @@ impl Client {
         }
         let (attempts, silences) = (AtomicUsize::new(0), &AtomicU32::new(0));
         let (turn, body) = (AtomicUsize::new(0), &body);
+        let joint = if path.contains('?') { '&' } else { '?' };
+        let model = self.model.as_ref().filter(|_| !method.is_safe() && path != "collection");
+        let model = model.map(|name| format!("{joint}model={}", escape(name))).unwrap_or_default();
         let send = |attempt: usize| {
             turn.store(self.turn.load(Relaxed), Relaxed);
             let base = &self.urls[turn.load(Relaxed) % self.urls.len()];
             let base = base.as_str().trim_end_matches('/');
-            let request = self.http.request(method.clone(), format!("{base}/v1/{path}"));
+            let request = self.http.request(method.clone(), format!("{base}/v1/{path}{model}"));
             let request = request.bearer_auth(self.key.expose()).body(body.clone());
             let request = request.header(IDEMPOTENCY_KEY, id).header(PREFER, RESPOND_ASYNC);
             let request = request.header(CHECKED_END_HEADER, "1").header(ORDERS_HEADER, "1");
@@ -204,6 +218,7 @@ async fn check(response: Response) -> Result<Response> {
 /// Whether the answer is a download, which its caller reads as it comes.
 fn is_stream(path: &str) -> bool {
     ["export", "bundle"].contains(&last_segment(path)) && path.matches('/').count() == 2
+        || files::names_a_file(path)
 }
 
 fn last_segment(path: &str) -> &str {

@@ -40,6 +40,9 @@ fn every_operation_answers_as_described() {
     let (site, document) = (Site::with_cloud(), document());
     site.cloud().call("PUT /v1/collection", json!({"dim": 2}));
     let tablet = site.tablet("t", &site.run("enroll tablet-1 --region north"), "");
+    site.write("north.jsonl", r#"{"id": "valve", "vector": [1, 0]}"#);
+    site.run("import --region north north.jsonl");
+    site.run("bundle --region north north.bundle");
     let ask = |route: &str, key, body: &Value| {
         request(&tablet.url, route, key, body.to_string()).unwrap()
     };
@@ -47,6 +50,8 @@ fn every_operation_answers_as_described() {
     // The paths are in order, so the add comes before the calls that find its record.
     for (template, operations) in document["paths"].as_object().unwrap() {
         let path = template.replace("{id}", "tablet-1%2Fphoto-17");
+        // A request with no example has the body `null`, so that is the file which was saved.
+        let path = path.replace("{name}", &cellsync::FileName::of(b"null").to_string());
         for method in ["get", "post", "put", "delete"] {
             let route = format!("{} {path}", method.to_uppercase());
             let Some(operation) = operations.get(method) else {

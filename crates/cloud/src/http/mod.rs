@@ -9,12 +9,15 @@ mod defer;
 mod devices;
 mod download;
 mod feed;
+mod files;
 mod hold;
 mod intake;
 mod jobs;
 mod keys;
 mod leaving;
+mod listing;
 mod lookup;
+mod model;
 mod operate;
 mod page;
 mod regions;
@@ -49,7 +52,7 @@ use tokio::time::Instant;
 use crate::admission::Exchange;
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
-use crate::{Error, Node};
+use crate::{Error, FileStore, Node};
 
 const DEFAULT_PAGE: usize = 1000;
 /// A store that has answered nothing for this long counts as lost.
@@ -60,10 +63,15 @@ type Answer<T> = Result<T, ApiError>;
 type Shared = State<Arc<Cloud>>;
 
 impl Node {
-    /// The admin API, the sync protocol and the fleet page.
+    /// The admin API, the sync protocol and the fleet page. Every call about files is refused.
     pub fn router(&self) -> Router {
+        self.router_with(None)
+    }
+
+    /// The same for a node that may have a store of `files`.
+    pub fn router_with(&self, files: Option<FileStore>) -> Router {
         let cloud = self.cloud.clone();
-        with_json_errors(routes::all(&cloud))
+        with_json_errors(routes::all(&cloud, files::Files(files.map(Arc::new))))
             .layer(from_fn_with_state(cloud.clone(), enter))
             .with_state(cloud)
     }
@@ -167,7 +175,7 @@ fn request_id(cloud: &Cloud, headers: &HeaderMap, uri: &Uri, body: &[u8]) -> Dig
 
 /// Whether a POST to this path only reads.
 fn is_query(path: &str) -> bool {
-    path.ends_with("/search") || path.ends_with("/captures/lookup")
+    ["/search", "/list", "/count", "/captures/lookup"].iter().any(|end| path.ends_with(end))
 }
 
 /// The checked `limit` of a request for a page.

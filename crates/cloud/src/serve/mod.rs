@@ -1,8 +1,10 @@
 //! A node as a process: a real store, real sockets and TLS.
 
 mod cache;
+mod files;
 mod offline;
 mod sockets;
+mod start;
 mod tls;
 
 use std::net::SocketAddr;
@@ -15,15 +17,17 @@ use axum::http::HeaderValue;
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum_server::Handle;
+use cellsync_admin::with_authorities;
 use cellsync_host::Host;
 use cellsync_protocol::routes::BUSY_HEADER;
 use cellsync_server::Key;
-use cellsync_store::backend::{Opened, hidden_versions};
+use cellsync_store::backend::Opened;
 use cellsync_store::context::Metrics;
 use cellsync_store::{Store, backend};
 use futures::future::{OptionFuture, join4};
 pub use offline::StoreAt;
 use sockets::{Handshakes, HttpPeers};
+use start::Starter;
 use tls::Identity;
 use tokio::task::JoinHandle;
 use url::Url;
@@ -44,6 +48,8 @@ const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
 pub struct Config {
     /// A folder, or `s3://BUCKET/PREFIX`. The `AWS_*` variables give the endpoint and the keys.
     pub store: String,
+    /// Another such place, for files. Without one, every call about a file is refused.
+    pub files: Option<String>,
     /// Lets the S3 client ask the machine's instance metadata service for keys.
     // Off by default, so that nothing asks the metadata service or takes the machine's role
     // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
@@ -101,6 +107,7 @@ pub async fn serve(
 ) -> Result<()> {
     let Config {
         store,
+        files,
         instance_credentials,
         new_cloud,
         listen,
@@ -125,16 +132,13 @@ pub async fn serve(
              use AWS_SHARED_CREDENTIALS_FILE or --instance-credentials"
         );
     }
-    let mut tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
+    let tuning = Tuning { store_has_own_clock: has_own_clock, ..tuning };
     let before_start =
         Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
     let has_cloud = cache::check(&cache, location, &before_start).await?;
-    if let Some(bucket) = bucket
-        && !tuning.allow_versioning
-    {
-        tuning.store_lists_no_versions =
-            hidden_versions::rule_out(&before_start, bucket, &host).await?;
-    }
+    let files =
+        files.as_ref().map(|it| files::open(it, location, &cache, instance_credentials, &tuning));
+    let files = OptionFuture::from(files).await.transpose()?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
@@ -161,12 +165,14 @@ pub async fn serve(
         Tls::Files { cert, key, ca } => Some(Identity::from_files(&cert, &key, ca.as_deref())?),
     };
     let ca_pem = identity.as_ref().and_then(|identity| identity.ca_pem.as_deref());
-    let peers = Arc::new(HttpPeers::new(ca_pem).map_err(Error::invalid)?);
+    let peers = with_authorities(ca_pem, identity.is_some(), HttpPeers::new);
+    let peers = Arc::new(peers.map_err(Error::Invalid)?);
 
     let url = url.as_str().trim_end_matches('/').to_owned();
     let parts =
         NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning };
-    let node = Node::start(parts).await?;
+    let starter = Starter { parts, store: before_start, bucket };
+    let node = starter.start(has_cloud).await?;
     cache::close_to_others(&cache);
     cache::remember(&cache, location);
     tracing::info!(url, "serving");
@@ -175,7 +181,7 @@ pub async fn serve(
     let handle = Handle::new();
     let tls = identity.as_ref().map(|identity| identity.server.clone());
     let tls = tls.map(|config| Handshakes::new(config, node.cloud.seats.handshakes.clone()));
-    let router = node.router().layer(map_response_with_state(node.clone(), say_if_busy));
+    let router = node.router_with(files).layer(map_response_with_state(node.clone(), say_if_busy));
     let serving = sockets::serve(listener, tls, router, handle.clone());
     let stopping = async {
         // As a task of its own, so that a rush of connections can't delay its heartbeats.
@@ -193,9 +199,12 @@ pub async fn serve(
         handle.graceful_shutdown(Some(GRACE));
         Ok(outcome)
     };
-    let served = tokio::try_join!(serving, stopping);
+    let served = tokio::select! {
+        served = async { tokio::try_join!(serving, stopping) } => served.map_err(unusable),
+        Err(unfit) = starter.finish(&node) => Err(unfit),
+    };
     node.kill();
-    served.map_err(unusable)?.1
+    served?.1
 }
 
 /// Ends `background` at the `shutdown`. It fails if that task ends first, as no node may serve without it.

@@ -33,10 +33,11 @@ fn the_openapi_document_has_the_routers_paths() {
     let tables = [
         include_str!("../../src/http/routes/admin.rs"),
         include_str!("../../src/http/routes/bulk.rs"),
+        include_str!("../../src/http/routes/files.rs"),
     ];
     let paths = tables.iter().flat_map(|table| table.split('"').skip(1));
     let routed: BTreeSet<String> = paths
-        .filter(|text| text.starts_with('/'))
+        .filter(|text| text.starts_with('/') && !text.starts_with("/sync/"))
         .map(|path| path.split('?').next().unwrap().replace('*', ""))
         .collect();
     assert_eq!(routed, document()["paths"].as_object().unwrap().keys().cloned().collect());
@@ -51,7 +52,10 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
     Tablet::enroll(&node, "t", "north").await.capture(&node, 1).await;
     let reader = node.ok("POST /v1/keys", json!({"role": "read_only"})).await;
     let reader = node.with_key(reader["key"].as_str().unwrap());
+    let reviewer = node.ok("POST /v1/keys", json!({"role": "reviewer"})).await;
+    let reviewer = node.with_key(reviewer["key"].as_str().unwrap());
     let spare_key = node.ok("POST /v1/keys", json!({"role": "admin"})).await;
+    let file = node.ok("POST /v1/regions/north/files", json!("a photo")).await;
     let mut part = ImportPart::new();
     part.push("imported", "", &vector("imported"));
     let part = part.finish();
@@ -63,6 +67,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             .replace("{region}", "north")
             .replace("{id}", "a")
             .replace("{name}", "t")
+            .replace("{file}", file["name"].as_str().unwrap())
             .replace("{key_id}", spare_key["id"].as_str().unwrap())
             .replace("{digest}", &Digest::of(&part).to_string());
         for method in METHODS {
@@ -86,9 +91,10 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
             }
             let security = operation.get("security").unwrap_or(&document["security"]);
             let statuses = match security[0]["key"][0].as_str() {
-                Some("admin") => [401, 403, 200],
-                Some(_) => [401, 200, 200],
-                None => [200; 3],
+                Some("admin") => [401, 403, 403, 200],
+                Some("reviewer") => [401, 403, 200, 200],
+                Some(_) => [401, 200, 200, 200],
+                None => [200; 4],
             };
             if path.starts_with("/v1/") {
                 let misspelt = node.send_bytes(&format!("{line}?limt=1"), body.clone()).await;
@@ -98,7 +104,7 @@ async fn every_operation_answers_as_described_and_only_to_its_keys() {
                 assert_eq!(node.send_bytes(&line, ()).await.status(), 400, "{line} with no body");
             }
             for (asker, status) in
-                [&node.with_key("wrong"), &reader, &node].into_iter().zip(statuses)
+                [&node.with_key("wrong"), &reader, &reviewer, &node].into_iter().zip(statuses)
             {
                 let answer = asker.send_bytes(&line, body.clone()).await;
                 assert_eq!(answer.status(), status, "{line}: {:?}", answer.body());

@@ -20,6 +20,7 @@ use super::{status, uploads, wipe};
 use crate::Status;
 use crate::context::Context;
 use crate::double_write::DoubleWriteFile;
+use crate::file_folder::Files;
 use crate::identity::Identity;
 use crate::log::Stream;
 use crate::region::Region;
@@ -31,6 +32,7 @@ pub struct Core {
     pub regions: ArcSwap<Regions<Region>>,
     pub identity: Mutex<(DoubleWriteFile, Identity)>,
     pub saved: StateFile,
+    pub files: Files,
     /// Held to read from an add's choice of its region until it is in the table. Held to write by
     /// whatever no add may be under way for: a delete, a lift, or a change of the first region.
     pub writing: RwLock<()>,
@@ -41,6 +43,10 @@ pub struct Core {
     pub confirming: Mutex<()>,
     /// How many awaited writes a sync's caller has been told of.
     pub told_awaited: Mutex<u64>,
+    /// Is told of each change of its regions.
+    pub reassigned: Notify,
+    /// Held while a bundle's file is installed.
+    pub seeding: Mutex<()>,
     /// Why the bundle that the options name wasn't installed, until a sync makes that moot.
     pub seed_error: Mutex<Option<String>>,
     /// What is going wrong with each region's upkeep, and under the empty name with the journal's.
@@ -221,7 +227,9 @@ impl Tablet for Core {
         self.show_news();
         drop(writes);
         context.upkeep_is_due.notify_one();
-        if drop_first { Ok(self.leave_former()?) } else { Ok(()) }
+        let left = if drop_first { self.leave_former() } else { Ok(()) };
+        self.reassigned.notify_waiters();
+        Ok(left?)
     }
 
     fn leave_former_regions(&self) -> Result<(), LocalError> {
@@ -247,6 +255,7 @@ impl Tablet for Core {
             (Contact::InStep(region, unix_ms), _) => {
                 saved.in_step_ms.insert(region.into(), unix_ms);
                 *self.seed_error.lock() = None;
+                self.files.regions_in_step.lock().insert(region.into());
             }
             (Contact::Accepted, Access::Revoked | Access::Wiped) => saved.access = Access::Granted,
             (Contact::Refused, Access::Granted) => saved.access = Access::Revoked,

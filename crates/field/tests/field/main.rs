@@ -3,7 +3,9 @@
 mod bundles;
 mod copies;
 mod downloads;
+mod failed_surveys;
 mod failover;
+mod files;
 mod first_records;
 mod handover;
 mod histories;

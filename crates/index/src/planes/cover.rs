@@ -6,12 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Magnitudes, Planes};
+use super::Planes;
 use crate::leaves::Leaf;
-use crate::records::Records;
 
 /// Planes are derived again when searches have to scan one byte of their leaves in this many.
 const LAGGING_ONE_IN: usize = 32;
+
+/// They are *worn* when searches have to scan one of their leaves in this many, and more than a few. However
+/// short a list is, opening and checking it takes as long as testing two thousand rows by their planes.
+const LAGGING_LEAVES_ONE_IN: usize = 16;
+const FEW_LEAVES: usize = 8;
 
 /// So few bytes are scanned in no time.
 const SLIGHT_BYTES: usize = 32 << 10;
@@ -28,23 +32,16 @@ pub(crate) enum Change {
 #[derive(Clone, Debug)]
 pub(crate) struct Cover {
     pub planes: Arc<Planes>,
-    pub magnitudes: Option<Arc<Magnitudes>>,
     /// One for each of the planes' leaves.
     changes: Vec<Change>,
     is_due: bool,
+    pub is_worn: bool,
 }
 
 impl Cover {
     pub fn new(planes: Planes) -> Cover {
         let changes = vec![Change::Nothing; planes.leaves.len()];
-        Cover { planes: Arc::new(planes), magnitudes: None, changes, is_due: false }
-    }
-
-    /// Adds the magnitudes, taking what it can from the branch's `former` cover.
-    pub fn refined(self, leaves: &[Leaf], records: &Records, former: Option<&Cover>) -> Cover {
-        let former = former.and_then(|it| Some((&*it.planes, it.magnitudes.as_deref()?)));
-        let magnitudes = Magnitudes::derive(&self.planes, leaves, records, former);
-        Cover { magnitudes: Some(magnitudes.into()), ..self }
+        Cover { planes: Arc::new(planes), changes, is_due: false, is_worn: false }
     }
 
     /// Whether the planes of these `leaves` are worth deriving, for the first time or again.
@@ -75,10 +72,12 @@ impl Cover {
             Some((_, Change::Delta)) => leaf.blobs[Leaf::DELTA].len(),
             _ => bytes_of(std::slice::from_ref(leaf)),
         };
-        let lacking: usize = leaves.iter().zip(self.places(leaves)).map(lacking).sum();
+        let lacking = Vec::from_iter(leaves.iter().zip(self.places(leaves)).map(lacking));
+        let lagging = lacking.iter().filter(|&&bytes| bytes > 0).count();
         let is_mostly_gone = 2 * self.places(leaves).flatten().count() < self.changes.len();
-        self.is_due =
-            is_mostly_gone || lacking > SLIGHT_BYTES.max(bytes_of(leaves) / LAGGING_ONE_IN);
+        self.is_worn = lagging > FEW_LEAVES.max(leaves.len() / LAGGING_LEAVES_ONE_IN);
+        self.is_due = is_mostly_gone
+            || lacking.iter().sum::<usize>() > SLIGHT_BYTES.max(bytes_of(leaves) / LAGGING_ONE_IN);
     }
 
     /// For each of the branch's `leaves`, its position among those of the planes and what it has been

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use cellsync_codec::Metric;
 use cellsync_host::fetch_all;
-use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query};
+use cellsync_kernels::planes::{self, GROUP_ROWS, GROUPS, LINE_ROWS, Line, Query, Roster};
 use cellsync_kernels::signs::{self, Factors, LANES, block_bytes};
 use cellsync_kernels::{Isa, dense};
 
-use super::memory::Lines;
 use super::{Groups, PlanedLeaf, Planes, Tail, slot_bytes};
 use crate::leaves::{Centroid, Leaf};
+use crate::lines::Lines;
 use crate::records::{Records, Row};
 
 /// A live row's code in its leaf.
@@ -41,11 +41,13 @@ impl Planes {
                 centre,
                 leaves: Vec::with_capacity(codes.len()),
                 groups: vec![Groups::default(); lines],
+                least_reciprocal: f32::MAX,
                 memory: Lines::zeroed(width * (lines | 1) + code_lines),
-                rows: vec![[0; 4]; lines * LINE_ROWS],
+                roster: Roster::default(),
             },
             centre: Query::default(),
             blocks: vec![0; LINE_ROWS / LANES * block_bytes(width)],
+            rows: vec![None; lines * LINE_ROWS],
             groups: 0,
         };
         maker.centre.fill(Isa::best(), &maker.planes.centre);
@@ -57,7 +59,7 @@ impl Planes {
         if !groups.is_multiple_of(GROUPS) {
             maker.write_line(lines - 1);
         }
-        Some(maker.planes)
+        Some(Planes { roster: Roster::new(&maker.rows), ..maker.planes })
     }
 }
 
@@ -82,6 +84,8 @@ struct Maker {
     centre: Query,
     /// The codes of the line that is being filled.
     blocks: Vec<u8>,
+    /// Each slot's.
+    rows: Vec<Option<Row>>,
     /// How many groups have been filled.
     groups: usize,
 }
@@ -147,16 +151,19 @@ impl Maker {
             if lifter.offset.is_some() {
                 add += scale * offsets[at] + shift;
             }
-            let tail = Tail { row: code.row, add, shift };
-            slot[planes::row_bytes(width)..].copy_from_slice(bytemuck::bytes_of(&tail));
-            self.planes.rows[first + at] = code.row.to_le_bytes();
+            let scale_and_leaf = scale.to_bits() | u32::from(leaf);
+            let tail = Tail { scale_and_leaf, row: code.row, add, shift };
+            slot[width / 8..].copy_from_slice(bytemuck::bytes_of(&tail));
+            self.rows[first + at] = Some(code.row);
             least = least.min(lifter.weight * add - shift + lifter.constant);
             longest = longest.max(scale);
         }
         let reciprocal = (longest * planes::length_per_scale(width)).recip();
+        self.planes.least_reciprocal = self.planes.least_reciprocal.min(reciprocal);
         let groups = &mut self.planes.groups[line];
         (groups.lifts[group], groups.reciprocals[group]) = (least, reciprocal);
-        (groups.leaves[group], groups.counts[group]) = (leaf, codes.len() as u8);
+        groups.leaves[group..].fill(leaf);
+        groups.counts[group] = codes.len() as u8;
         self.groups += 1;
         if group + 1 == GROUPS {
             self.write_line(line);

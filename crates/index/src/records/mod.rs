@@ -10,6 +10,7 @@ mod column;
 mod draft;
 pub(crate) mod field_index;
 mod keys;
+mod outlines;
 mod pages;
 mod read;
 mod repair;
@@ -37,6 +38,7 @@ use column::Column;
 pub(crate) use draft::Draft;
 use field_index::FieldIndex;
 use keys::{Entry, Keys};
+pub(crate) use outlines::Outlines;
 use pages::{Pages, STRIPE_ROWS};
 pub use stored::StoredRecord;
 
@@ -68,6 +70,7 @@ struct Head {
 pub(crate) struct Records {
     pages: Pages,
     anchors: Anchors,
+    pub outlines: Outlines,
     /// A bit for each row.
     live: Column<u64, { kind::LIVE }>,
     count: usize,
@@ -119,6 +122,7 @@ impl Records {
         let records = Records {
             pages: Pages::load(space, store, head.end, &mut is_intact),
             anchors,
+            outlines: Outlines::default(),
             count: count_set(&live),
             live,
             cells: Cells::load(store),

@@ -9,7 +9,7 @@ use super::SearchIndex;
 use crate::blob_store::BlobId;
 use crate::leaves::Branch;
 use crate::planes::{Centres, Cover, Planes, heap_bytes};
-use crate::records::Records;
+use crate::records::{Outlines, Records};
 
 /// A scan of fewer rows takes no time.
 const LEAST_ROWS: usize = 20_000;
@@ -21,21 +21,25 @@ const STEP_ROWS: usize = 250_000;
 /// and half as much as the process's heap. That keeps a node's many replicas from filling it.
 const SPARED_BYTES: u64 = 160 << 20;
 
-/// Whether the heap may grow by so many `bytes`.
-pub(super) fn has_room_for(bytes: u64, disk: &dyn Disk) -> bool {
-    let spared = SPARED_BYTES.max((cellsync_host::heap_bytes().unwrap_or(0) + bytes) / 2);
-    disk.cache_bytes() >= bytes + spared
+/// Whether the heap may grow by the planes of so many `rows`. Outlines give way when memory gets
+/// short, so they count only against the next step.
+fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
+    let [bytes, step] = [rows, rows.min(STEP_ROWS)].map(|rows| heap_bytes(width, rows) as u64);
+    let (cache, outlines) = (disk.cache_bytes(), Outlines::process_bytes());
+    let heap = cellsync_host::heap_bytes().unwrap_or(0).saturating_sub(outlines);
+    cache.saturating_add(outlines) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
+        && cache >= step + SPARED_BYTES / 2
 }
 
 impl SearchIndex {
     /// Whether [`SearchIndex::derive_planes`] has anything to do.
-    pub fn lacks_planes(&self, disk: &dyn Disk) -> bool {
-        !self.branches_due(disk).is_empty()
+    pub fn lacks_planes(&self, records: &Records, disk: &dyn Disk) -> bool {
+        !self.branches_due(records, disk).is_empty()
     }
 
     /// Derives the planes of a few branches, or notes their damage. Returns whether any had none before.
     pub fn derive_planes(&mut self, records: &Records, disk: &dyn Disk) -> bool {
-        let (mut due, mut rows) = (self.branches_due(disk), 0);
+        let (mut due, mut rows) = (self.branches_due(records, disk), 0);
         due.retain(|&at| {
             let has_room = rows < STEP_ROWS;
             rows += self.rows_of(&self.tree.branches[at]);
@@ -45,13 +49,12 @@ impl SearchIndex {
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
         let derive = |branch: &Branch| {
-            let cover = Cover::new(Planes::derive(&branch.leaves, centres.of(branch), records)?);
-            Some(match branch.cover.as_ref().filter(|former| former.magnitudes.is_some()) {
-                Some(former) => cover.refined(&branch.leaves, records, Some(former)),
-                None => cover,
-            })
+            Planes::derive(&branch.leaves, centres.of(branch), records).map(Cover::new)
         };
         let derived: Vec<_> = due.par_iter().map(|&at| derive(&branches[at])).collect();
+        self.replaced.retain(|planes| planes.strong_count() > 0);
+        let former = due.iter().filter_map(|&at| branches[at].cover.as_ref());
+        self.replaced.extend(former.map(|cover| Arc::downgrade(&cover.planes)));
         for (at, cover) in due.into_iter().zip(derived) {
             let is_intact = cover.is_some();
             self.tree.cover(at, cover);
@@ -62,8 +65,8 @@ impl SearchIndex {
         has_grown
     }
 
-    /// The positions of the branches whose planes are missing or far behind.
-    fn branches_due(&self, disk: &dyn Disk) -> Vec<usize> {
+    /// The positions of the branches whose planes are missing or far behind, or else of one whose planes are worn.
+    fn branches_due(&self, records: &Records, disk: &dyn Disk) -> Vec<usize> {
         let branches = &self.tree.branches;
         if self.tree.totals.rows < LEAST_ROWS {
             return Vec::new();
@@ -71,9 +74,18 @@ impl SearchIndex {
         let is_due = |branch: &Branch| Cover::is_due(branch.cover.as_ref(), &branch.leaves);
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
         let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
-        let bytes = heap_bytes(self.tree.width(), bare.map(|it| self.rows_of(it)).sum()) as u64;
-        if bytes > 0 && !has_room_for(bytes, disk) {
+        let rows = bare.map(|it| self.rows_of(it)).sum();
+        if rows > 0 && !has_room_for(rows, self.tree.width(), disk) {
             due.retain(|&at| branches[at].cover.is_some());
+        }
+        // Searches use the version before a download until it ends, so planes could come to take twice their memory.
+        let are_doubled = self.replaced.iter().any(|planes| planes.strong_count() > 0);
+        if are_doubled && !records.are_codes_in_memory() {
+            due.retain(|&at| branches[at].cover.is_none());
+        }
+        if due.is_empty() && !are_doubled {
+            let is_worn = |branch: &Arc<Branch>| branch.cover.as_ref().is_some_and(|it| it.is_worn);
+            due.extend(branches.iter().position(is_worn));
         }
         due
     }

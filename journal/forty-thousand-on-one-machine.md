@@ -1,7 +1,18 @@
 # The first runs of 40,000 clients on one machine
 
 These have [seats](seats-and-appointments.md), [gathered uploads](gathering-uploads.md) and the cheaper driver. Nothing has been tuned or profiled at this size.
-[The benchmarks](../docs/benchmarks.md#many-clients) have the command and the results.
+The command was `cellsync fleet load --bucket --clients 40000 --regions 300 --nodes 6 --lose-node-at-s 60`.
+
+These runs added `--vectors 4200 --changes-per-write 300 --stop-at-s 130`, on idle large VMs of 32 cores. The checker passed in each.
+
+| 40,000 clients, six nodes, one lost | Two runs on one VM | One on a slower VM | Target |
+| --- | --- | --- | --- |
+| Of the links, confirmed from 10 to 130 s | 32% and 35% | 4.5% | 90% |
+| Confirmation, p99 | 34 and 31 s | 62 s | 3 s |
+| A client's longest stall | 128 s | 129 s | 5 s |
+| The driver's timers, late at p99 | 200 and 241 ms | 412 ms | under 40 ms, or the machine is the limit |
+
+A further run on the first VM, which then waited for its host's processors, confirmed about 16%.
 
 ## What is known
 

@@ -66,7 +66,7 @@ Now the gaps between probes double once five have gone with no punctual reply, a
 The target was a third of 0.2.0's. Two nodes shared 8 cores of an idle 32-core EPYC VM, with `cellsync fleet bucket` as their store. 2,400 light clients in 12 regions uploaded over TLS, with next to no downloads.
 The figures cover 20 s of the peak, in three runs of each release in turn. The new clients send TLS records of 4 KB as tablets do, and 0.2.0's send 16 KB.
 
-**All of this section's runs had the stand-in without ETags,** so the two nodes probably raced as writers instead of forwarding. [The benchmarks](../docs/benchmarks.md#many-clients) have later figures, with ETags.
+**All of this section's runs had the stand-in without ETags,** so the two nodes probably raced as writers instead of forwarding. [A later entry](whole-fleet.md#the-results) has figures, with ETags.
 Those miss the target of 80% at twice the capacity too. A GB then costs 49 to 104 s of the one core instead of 34, and we took no profile to see why.
 
 | | 0.2.0 | The stream |

@@ -58,7 +58,7 @@ If the nodes turn out to be short of processor time, the same run follows once w
 
 ## On sixty machines
 
-**The targets were missed, and the question is still open,** since the nodes used only 20 of their 48 cores. [The benchmarks](../docs/benchmarks.md#many-clients) have the figures and the checker's verdict.
+**The targets were missed, and the question is still open,** since the nodes used only 20 of their 48 cores. [The last section](#the-results) has the figures and the checker's verdict.
 The store was Ceph with **one copy** of each object. The build had the [fix for a full network](a-full-network.md) and no link-time optimization, and came before the release's last changes.
 The cluster took 153 core-hours. It was held for 36 minutes, and stood idle for 22 of them by our fault. No time was left for a second run.
 
@@ -121,3 +121,28 @@ The two were not measured apart. Nor were two later savings: a second encoding o
 1.5M upserts read 61 GB, which was blamed on each publish reading its cells' codes. By arithmetic that is only a third. The recall check reads all the originals whenever a sixteenth is new, which comes to 16 times 2.3 GB.
 Larger publishes would delay reads, and rarer checks would weaken recall's guard. So a node keeps the region's blobs on its own disk while a bulk load lasts.
 [The full load](bulk-loads.md) then reads 2.5 GB.
+
+## The results
+
+Twenty EPYC VMs each ran `cellsync fleet load --cloud URLS --part I/20 --clients 2000 --regions 15 --changes-per-write 200 --captures 1800 --tablets 1 --limit-s 300`.
+One such machine carries too few packets to be a node of 8 cores, so the cloud had **24 nodes of 2 cores**, and four were cut off after 45 s. The store was Ceph, with one copy of each object.
+
+| 40,000 TLS clients | Result | Target |
+| --- | --- | --- |
+| Confirmed at the peak | 344 MB/s, or 36% of the links | 90% |
+| Confirmation, p50 and p99 | 1.1 and 21 s | p99 3 s |
+| Caught up and drained | The medians were 166 and 205 s. 3,125 clients had not finished at the limit of 300 s. | 99% caught up in 100 s |
+| The longest stall of a region; of a client | 25 s; 235 s | 5 s |
+| The checker | **It failed the run** for those clients. It also counted 16 failures of "a capture reaches the cloud once", and the seven that it printed were clients with captures still to send. No confirmed capture was lost, and the other promises held. | |
+
+The nodes used 20 of their 48 cores. The machines' hosts were short of processor time, the store stalled, and nodes stood aside in turn.
+[Smaller runs](#both-runs-with-faults-to-a-verdict) with such faults kept every promise: one of 3,000 clients on a stalling store, and one of 1,500 beside a slow writer.
+
+These runs of `cellsync fleet load --cloud URLS` used TLS and [the stand-in for S3](../docs/fleet.md#a-store-with-a-buckets-delays), on a Xeon VM of 32 cores that was overloaded with other work.
+In the first two rows the clients had next to nothing to download.
+
+| Clients and nodes | Result | Target |
+| --- | --- | --- |
+| 2,400 on two nodes that share 8 cores; three runs | 54 MB/s is confirmed. A GB costs the nodes 34, 42 and 35 processor seconds. A client takes 345 to 365 KB, and 3.0 to 3.3 sockets. | A third of 0.2.0's time, and 150 KB: **missed** |
+| 2,400 and 2,800 on two nodes that share one core. That is 2.0 and 2.3 times the 28 MB/s that the core confirms for 1,200. | In three periods of 25 s, the first run confirms 32, 45 and 68% of that capacity, and the second 67, 69 and 72%. | 80%: **missed** |
+| 1,500 in 30 regions on six nodes. The busiest region's writer is stopped for 400 ms in every 500, and another node is frozen after 60 s. | The peak uses 92% of the links. At p99 a confirmation takes 1.2 s, and catching up 96 s. All have drained within 290 s. The run was ended during its read-back, so the checker gave no verdict. | 300 s: met |

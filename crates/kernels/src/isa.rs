@@ -42,6 +42,31 @@ impl Isa {
         &SUPPORTED
     }
 
+    /// Runs plain Rust that is compiled for this level's vectors, as far as it is inlined into `work`.
+    /// No result differs by level.
+    #[inline(always)]
+    pub fn widen<T>(self, work: impl FnOnce() -> T) -> T {
+        #[cfg(target_arch = "x86_64")]
+        {
+            #[target_feature(enable = "avx2,fma,bmi2,popcnt")]
+            fn avx2<T>(work: impl FnOnce() -> T) -> T {
+                work()
+            }
+            #[target_feature(enable = "bmi2,popcnt,avx512f,avx512bw,avx512dq,avx512vl")]
+            fn avx512<T>(work: impl FnOnce() -> T) -> T {
+                work()
+            }
+            match self.0 {
+                // SAFETY: an `Isa` of this level exists only if the processor has its features.
+                Level::Avx2 => return unsafe { avx2(work) },
+                // SAFETY: as above.
+                Level::Avx512 => return unsafe { avx512(work) },
+                Level::Scalar => {}
+            }
+        }
+        work()
+    }
+
     /// The level that this value vouches for.
     #[inline]
     pub fn level(self) -> Level {

@@ -5,7 +5,7 @@ use std::panic::{RefUnwindSafe, catch_unwind};
 
 use cellsync_kernels::Isa;
 use cellsync_kernels::dense::{self, BATCH, Panel, Rotation};
-use cellsync_kernels::trellis::{CURVE, CoarsePoint, Coded, MAX_BITS, RoundedPoint, position};
+use cellsync_kernels::trellis::{CURVE, CoarsePoint, Coded, MAX_BITS, RoundedPoint, Top, position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -257,6 +257,29 @@ fn coarse_products_are_near_and_alike_on_every_processor() {
                 let exact = dot(point, &levels);
                 assert_near(product, exact, 0.4 * by_chance + 0.03 * exact.abs());
             }
+        }
+    }
+}
+
+#[test]
+fn top_planes_have_the_same_values_in_every_kernel_and_on_every_processor() {
+    let mut rng = ChaCha8Rng::seed_from_u64(19);
+    for width in WIDTHS {
+        for bits in 2..=6 {
+            let planes: Vec<[u8; 8]> = (0..bits * width / 64).map(|_| rng.random()).collect();
+            let (coded, point) = (Coded { planes: &planes, bits, scale: 0.5 }, &random(width, 20));
+            let values = agreed(|isa| {
+                let mut values = vec![0.0; width];
+                Top(coded).decode(isa, &mut values);
+                values
+            });
+            let (product, square) = agreed(|isa| {
+                let product = CoarsePoint::new(isa, point).dot(isa, &coded);
+                (product, Top(coded).squared_distance(isa, point))
+            });
+            let (exact, squares) = (dot(point, &values), [point, &values].map(|it| dot(it, it)));
+            assert_near(product, exact, 0.04 * (squares[0] * squares[1] / width as f64).sqrt());
+            assert_near(square, squares[0] + squares[1] - 2.0 * exact, 1e-4 * f64::from(square));
         }
     }
 }

@@ -7,7 +7,7 @@
 mod outline;
 mod screen;
 
-use cellsync_kernels::trellis::{Coded, RoundedPoint};
+use cellsync_kernels::trellis::{CoarsePoint, Coded, RoundedPoint};
 use cellsync_kernels::{Isa, dense, prefetch};
 
 pub use self::outline::{Estimate, Outliner};
@@ -38,8 +38,10 @@ pub struct Scorer {
     differences: Memo<usize>,
     /// The query's, under dot.
     length: f32,
-    /// Room to make a code of an outline.
-    words: Vec<[u8; 8]>,
+    /// The likely product of two random directions.
+    spread: f32,
+    /// The query, once an outline has needed it.
+    coarse: Option<CoarsePoint>,
 }
 
 impl Scorer {
@@ -52,6 +54,7 @@ impl Scorer {
             Metric::Dot => self.length = dense::dot(Isa::best(), point, point).sqrt(),
             Metric::L2 => {}
         }
+        (self.coarse, self.spread) = (None, (point.len() as f32 - 1.0).sqrt().recip());
         self.products.entries.clear();
         self.differences.entries.clear();
     }

@@ -4,16 +4,12 @@
 //! rotation makes its direction random, so an estimate has no bias and a known error, whatever the data.
 
 use bytemuck::{Pod, Zeroable};
-use cellsync_kernels::trellis::Coded;
+use cellsync_kernels::trellis::{CoarsePoint, Coded, Top};
 use cellsync_kernels::{Isa, dense};
 
 use super::{LEAST_KEPT, Scorer};
 use crate::code::{Code, storable_scale};
 use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric, Space};
-
-/// With this path, every value has one of the middle two of the four levels that its planes allow. That adds
-/// a fifth to the variance, which all outlines share, and lets the codes' own kernels read them.
-const MIDDLE_PATH: [u8; 8] = [0x88; 8];
 
 /// A gain is stored in these units.
 const GAIN_UNIT: f32 = 1.0 / 32768.0;
@@ -71,7 +67,6 @@ pub struct Estimate {
 pub struct Outliner<'a> {
     space: &'a Space,
     planes: usize,
-    words: Vec<[u8; 8]>,
     values: [Vec<f32>; 2],
 }
 
@@ -81,10 +76,10 @@ impl<'a> Outliner<'a> {
         CODE_HEADER_BYTES + planes * space.width() / 8 + size_of::<Trailer>()
     }
 
-    /// Its outlines have so many `planes`, which must be from one to six.
+    /// Its outlines have so many `planes`, which must be from two to four.
     pub fn new(space: &'a Space, planes: usize) -> Outliner<'a> {
         let values = [(); 2].map(|()| vec![0.0; space.width()]);
-        Outliner { space, planes, words: Vec::new(), values }
+        Outliner { space, planes, values }
     }
 
     /// Fills an `outline` from the `bytes` of a code.
@@ -104,11 +99,9 @@ impl<'a> Outliner<'a> {
             }
             // At a scale of one, no square overflows or underflows.
             let [whole, rough] = &mut self.values;
-            let outlined = with_path(top, self.planes, 1.0, &mut self.words);
-            for (coded, values) in [(residual, &mut *whole), (outlined, &mut *rough)] {
-                values.fill(0.0);
-                Coded { scale: 1.0, ..coded }.add_to(isa, values);
-            }
+            whole.fill(0.0);
+            Coded { scale: 1.0, ..residual }.add_to(isa, whole);
+            Top(Coded { planes: top, bits: self.planes, scale: 1.0 }).decode(isa, rough);
             gain = dense::dot(isa, whole, whole) / dense::dot(isa, whole, rough);
             gain = (gain.clamp(0.5, 1.5) / GAIN_UNIT).round() * GAIN_UNIT;
             rough.iter_mut().for_each(|value| *value *= gain);
@@ -122,39 +115,15 @@ impl<'a> Outliner<'a> {
     }
 }
 
-/// The vector that has these `top` planes in each block, and middling lower ones.
-#[inline]
-fn with_path<'a>(
-    top: &[[u8; 8]],
-    planes: usize,
-    scale: f32,
-    words: &'a mut Vec<[u8; 8]>,
-) -> Coded<'a> {
-    words.clear();
-    words.resize(top.len() + top.len() / planes, MIDDLE_PATH);
-    for (block, top) in words.chunks_exact_mut(planes + 1).zip(top.chunks_exact(planes)) {
-        // Word by word, as a call to copy so few would take longer.
-        block[1..].iter_mut().zip(top).for_each(|(word, top)| *word = *top);
-    }
-    Coded { planes: words, bits: planes + 1, scale }
-}
-
 impl Scorer {
     /// What an `outline` says of its code's distance, unless it or its anchor is malformed.
+    #[inline]
     pub fn estimate(&mut self, anchors: &Anchors, outline: &[u8]) -> Option<Estimate> {
-        let mut words = std::mem::take(&mut self.words);
-        let estimate = self.try_estimate(anchors, outline, &mut words).ok();
-        self.words = words;
-        estimate.filter(|it| (it.distance + it.error).is_finite())
+        self.try_estimate(anchors, outline).ok().filter(|it| (it.distance + it.error).is_finite())
     }
 
     #[inline]
-    fn try_estimate(
-        &mut self,
-        anchors: &Anchors,
-        outline: &[u8],
-        words: &mut Vec<[u8; 8]>,
-    ) -> Result<Estimate, CodeError> {
+    fn try_estimate(&mut self, anchors: &Anchors, outline: &[u8]) -> Result<Estimate, CodeError> {
         let trailer = outline.last_chunk::<{ size_of::<Trailer>() }>().ok_or(CodeError)?;
         let Trailer { gain, gap } = bytemuck::cast(*trailer);
         let (space, gap) = (anchors.space(), f32::from_bits(u32::from(gap) << 16));
@@ -164,25 +133,29 @@ impl Scorer {
             }
             Outline::Top(code, bits) => (code, bits),
         };
-        let Coded { planes: top, bits: planes, scale } = code.residual;
+        let scale = code.residual.scale * f32::from(gain) * GAIN_UNIT;
+        let (isa, top) = (Isa::best(), Coded { scale, ..code.residual });
         code.residual.bits = bits;
-        let (own_error, stretch) = (code.error(space), 1.0 + code.stretch);
-        code.residual = with_path(top, planes, scale * f32::from(gain) * GAIN_UNIT, words);
+        let stretch = 1.0 + code.stretch;
         // Its product with a vector of unit length is off by this much.
-        let spread = stretch * gap * (space.width() as f32 - 1.0).sqrt().recip();
+        let spread = stretch * gap * self.spread;
         let estimate = |distance: f32, error: f32| {
             Ok(Estimate { distance, error: error + FLOAT_ERROR * distance.abs() })
         };
         if space.metric() != Metric::L2 {
-            let product = self.product(anchors, &code)?;
+            // Rounding the query to bytes adds under a hundredth to the variance.
+            let with_anchor = self.anchor_product(anchors, &code)?;
+            let query = &bytemuck::cast_slice(&self.rows)[..space.width()];
+            let coarse = self.coarse.get_or_insert_with(|| CoarsePoint::new(isa, query));
+            let product = stretch * (with_anchor + coarse.dot(isa, &top));
             if space.metric() == Metric::Dot {
                 return estimate(-product, spread * self.length);
             } else if 2.0 - 2.0 * product > NEAR {
                 return estimate(2.0 - 2.0 * product, 2.0 * spread + self.rounded.step());
             }
         }
-        let square = code.residual.squared_distance(Isa::best(), self.difference(anchors, &code)?);
-        let to_code = square - gap * gap;
+        let square = Top(top).squared_distance(isa, self.difference(anchors, &code)?);
+        let (to_code, own_error) = (square - gap * gap, code.error(space));
         let distance = (to_code - own_error * own_error).max(LEAST_KEPT * to_code);
         // A gap is rounded up by as much as a 128th.
         estimate(stretch * distance, 2.0 * spread * square.sqrt() + gap * gap / 128.0)

@@ -77,16 +77,10 @@ pub(super) struct Span<'a> {
 #[derive(Debug, Default)]
 pub(super) struct Harvest {
     pub candidates: Vec<Candidate>,
+    /// How many of the first candidates reranking is to pass over.
+    pub old: usize,
     /// How many codes were scanned.
     pub scanned: usize,
-}
-
-impl Harvest {
-    /// Moves all of `other` here.
-    pub fn take_from(&mut self, other: &mut Harvest) {
-        self.candidates.append(&mut other.candidates);
-        self.scanned += std::mem::take(&mut other.scanned);
-    }
 }
 
 /// Adds a candidate for each row of `spans` whose lower bound is within `limit`.

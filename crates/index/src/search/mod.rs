@@ -5,6 +5,7 @@
 //! bounds could beat the worst hit are `rerank`ed by their full codes. Where a branch has planes, a
 //! `sieve` first drops most rows by a few of their signs. An answer depends only on the snapshots and the query.
 
+mod batch;
 mod blocks;
 mod calibrate;
 mod hits;

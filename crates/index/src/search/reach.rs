@@ -71,8 +71,6 @@ pub(super) struct Planed<'a> {
     pub open_share: f32,
     /// One for each line.
     pub is_tested: Vec<bool>,
-    /// The distances and positions of the leaves that the planes answer for, nearest first.
-    pub distances: Vec<(f32, u32)>,
 }
 
 impl<'a> Planed<'a> {
@@ -140,11 +138,18 @@ impl<'a> Planed<'a> {
             .as_ref()
             .map_or(1.0, |it| it.count as f32 / (groups * GROUP_ROWS).max(1) as f32);
         let is_tested = vec![false; planes.groups.len()];
-        let answered = (0..).zip(&reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
-        let mut distances = Vec::with_capacity(reaches.len());
-        distances.extend(answered.map(|(at, reach)| (reach.distance, at)));
-        distances.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        Planed { planes, branch, query: number, reaches, matches, open_share, is_tested, distances }
+        Planed { planes, branch, query: number, reaches, matches, open_share, is_tested }
+    }
+
+    /// The leaves that the planes answer for, as keys that sort by distance. The low half of each is its
+    /// position, counted from `first`.
+    pub fn keys(&self, first: u32) -> impl Iterator<Item = u64> {
+        let answered = (first..).zip(&self.reaches).filter(|(_, reach)| reach.is_within(f32::MAX));
+        answered.map(|(at, reach)| {
+            let bits = reach.distance.to_bits();
+            let rank = bits ^ ((bits.cast_signed() >> 31).cast_unsigned() | 1 << 31);
+            u64::from(rank) << 32 | u64::from(at)
+        })
     }
 
     /// Starts loading what is known of a leaf.
@@ -152,6 +157,7 @@ impl<'a> Planed<'a> {
     pub fn prefetch(&self, leaf: usize) {
         prefetch_start(&self.reaches[leaf..]);
         prefetch_start(&self.planes.leaves[leaf..]);
+        prefetch_start(&self.is_tested);
     }
 
     /// Starts loading what planning a line reads.

@@ -2,9 +2,8 @@
 
 use std::f32::consts::FRAC_1_SQRT_2;
 
-use rustc_hash::FxHashSet;
-
 use super::Part;
+use super::batch::{Harvests, Sample, Taken, count_newer};
 use super::matches::MatchTask;
 use super::score::{Finalist, Scoring, Share, Wanted};
 use super::workers::{SHARES, Workers};
@@ -15,11 +14,15 @@ use crate::records::{Records, Row};
 const WAKING_ROWS: usize = 512;
 const SHARE_ROWS: usize = 8;
 
-/// How many rows' memory a thread keeps from one search to the next.
-const KEPT_ROWS: usize = 2048;
+/// So many candidates are worth sharing out, to choose a batch of them.
+const SHARED_CANDIDATES: usize = 2048;
 
-/// A batch is chosen from a sample that has about this many of its rows.
-const SAMPLED_ROWS: usize = 16;
+/// How many candidates' memory each list keeps from one search to the next. New memory would cost page faults.
+pub(super) const KEPT_CANDIDATES: usize = 1 << 14;
+
+/// Scoring one candidate in this many takes as long as choosing a batch of them, unless it waits for the disk.
+/// So a smaller batch would save nothing.
+const LEAST_BATCH_ONE_IN: usize = 64;
 
 /// A full code that is this many standard errors farther than its one-bit code said may be damaged.
 const SUSPECT_ERRORS: f32 = 6.0;
@@ -38,9 +41,6 @@ const ROWS_PER_HIT: f32 = 2500.0;
 /// About how many of the hits stand for them all in [`Reranker::risk`].
 const SAMPLED_HITS: usize = 16;
 
-/// A margin is chosen from about this many candidates.
-const SAMPLED_CANDIDATES: usize = 512;
-
 /// Any more are not scored early to find the finalists, as a lower limit will probably spare most of them.
 const EARLY_CANDIDATES: usize = 1024;
 
@@ -55,13 +55,13 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
-    fn wanted(&self) -> Wanted {
+    pub fn wanted(&self) -> Wanted {
         let at_most = self.estimate + SUSPECT_ERRORS * self.error;
         Wanted { part: self.part, row: self.row, at_most }
     }
 
     /// The distance that lies `margin` standard errors under its estimate.
-    fn bound(&self, margin: f32) -> f32 {
+    pub fn bound(&self, margin: f32) -> f32 {
         self.estimate - margin * self.error
     }
 }
@@ -79,8 +79,8 @@ pub(super) struct Scored {
 pub(super) struct Reranker {
     shares: [Share; SHARES],
     point: Vec<f32>,
-    /// The parts and rows that have been scored, or passed over for good.
-    seen: FxHashSet<(u32, Row)>,
+    /// A part and a row that may be no hit.
+    excluded: Option<(u32, Row)>,
     /// The `k` nearest rows so far, nearest first. A finalist stands at its upper bound.
     best: Vec<Scored>,
     uses_outlines: bool,
@@ -90,16 +90,20 @@ pub(super) struct Reranker {
     pub scored: usize,
     pub outlined: usize,
     pub bytes: usize,
-    /// Scratch.
-    queue: Vec<Candidate>,
+    /// Scratch: each harvest's part of a batch, and the whole.
+    taken: [Taken; SHARES],
+    batch: Vec<Wanted>,
 }
 
 impl Reranker {
     pub fn start(&mut self, point: &[f32], k: usize, uses_outlines: bool) {
         self.shares.iter_mut().for_each(|share| share.has_query = false);
         point.clone_into(&mut self.point);
-        self.seen.clear();
-        self.seen.shrink_to(KEPT_ROWS);
+        self.excluded = None;
+        for rows in self.taken.iter_mut().map(|taken| &mut taken.rows).chain([&mut self.batch]) {
+            rows.truncate(KEPT_CANDIDATES);
+            rows.shrink_to(KEPT_CANDIDATES);
+        }
         self.best.clear();
         self.finalists.clear();
         self.uses_outlines = uses_outlines;
@@ -108,7 +112,7 @@ impl Reranker {
 
     /// Keeps a row out of the hits.
     pub fn exclude(&mut self, part: u32, row: Row) {
-        self.seen.insert((part, row));
+        self.excluded = Some((part, row));
     }
 
     pub fn best(&self) -> &[Scored] {
@@ -120,16 +124,15 @@ impl Reranker {
         self.best.get(self.k - 1).map_or(f32::INFINITY, |worst| worst.distance)
     }
 
-    /// Scores the candidates whose estimates make them hits.
+    /// Scores those of the latest round's candidates whose estimates make them hits.
     pub fn rerank_likely(
         &mut self,
         parts: &[Part<'_>],
-        candidates: &[Candidate],
+        harvests: &mut Harvests<'_>,
         workers: &mut Workers,
     ) {
-        let reach = |it: &Reranker| (WIDEST_MARGIN, it.limit());
-        self.enqueue(candidates, self.limit());
-        self.score_in_batches(parts, 2 * self.k, reach, workers);
+        let reach = |it: &Reranker, _: &Sample| (WIDEST_MARGIN, it.limit());
+        self.score_in_batches(parts, harvests, 2 * self.k, reach, workers);
     }
 
     /// Scores the candidates that have a fair chance of being hits. The more those are, the greater a
@@ -137,65 +140,64 @@ impl Reranker {
     pub fn rerank_rest(
         &mut self,
         parts: &[Part<'_>],
-        candidates: &[Candidate],
+        harvests: &mut Harvests<'_>,
         most_risk: f32,
         workers: &mut Workers,
     ) {
-        self.enqueue(candidates, f32::INFINITY);
-        self.score_fair_chances(parts, most_risk, workers);
+        harvests.iter_mut().for_each(|harvest| harvest.old = 0);
+        let reach = |it: &Reranker, left: &Sample| (it.margin(left, most_risk), f32::INFINITY);
+        self.score_in_batches(parts, harvests, 10 * self.k, reach, workers);
     }
 
-    fn score_fair_chances(&mut self, parts: &[Part<'_>], most_risk: f32, workers: &mut Workers) {
-        let reach = |it: &Reranker| (it.margin(most_risk), f32::INFINITY);
-        self.score_in_batches(parts, 10 * self.k, reach, workers);
-    }
-
-    /// Queues the `candidates` that may be hits, and whose estimates are at most `far`.
-    fn enqueue(&mut self, candidates: &[Candidate], far: f32) {
-        let limit = self.limit();
-        let is_kept = |one: &&Candidate| (one.bound(WIDEST_MARGIN) < limit) & (one.estimate <= far);
-        self.queue.extend(candidates.iter().filter(is_kept));
-    }
-
-    /// Scores the queue in batches that grow from `count`. Before each, `reach` gives the margin and the
-    /// worst estimate. The best go first, since they lower the limit and so spare many of the rest.
+    /// Scores the newer candidates in batches that grow from `count`. Before each, `reach` gives the margin and
+    /// the worst estimate. The best go first, since they lower the limit and so spare many of the rest.
+    /// Those that it leaves are unscored, may still be hits, and are then old.
     fn score_in_batches(
         &mut self,
         parts: &[Part<'_>],
+        harvests: &mut Harvests<'_>,
         mut count: usize,
-        reach: impl Fn(&Reranker) -> (f32, f32),
+        reach: impl Fn(&Reranker, &Sample) -> (f32, f32),
         workers: &mut Workers,
     ) {
-        let mut batch = Vec::with_capacity(self.queue.len());
-        while !self.queue.is_empty() {
-            let (limit, (margin, far)) = (self.limit(), reach(self));
-            keep(&mut self.queue, |one| (one.bound(margin) < limit) & (one.estimate <= far));
-            let worst = nth_estimate(&self.queue, count);
+        let (mut batch, mut worst) = (std::mem::take(&mut self.batch), f32::NEG_INFINITY);
+        if parts.iter().all(|part| part.records.can_score_thousands()) {
+            count = count.max(count_newer(harvests) / LEAST_BATCH_ONE_IN);
+        }
+        while worst < f32::INFINITY && count_newer(harvests) > 0 {
+            let sample = Sample::of(harvests, count);
+            let (limit, (margin, far)) = (self.limit(), reach(self, &sample));
+            let is_due = |one: &Candidate| (one.bound(margin) < limit) & (one.estimate <= far);
+            worst = sample.nth_estimate(is_due, count);
+            let is_shared = count_newer(harvests) >= SHARED_CANDIDATES;
+            let jobs = &mut Vec::from_iter(self.taken.iter_mut().zip(&mut *harvests));
+            let alone = &mut Workers::default();
+            (if is_shared { &mut *workers } else { alone }).run(jobs, |_, (taken, harvest)| {
+                taken.fill(harvest, |one| is_due(one) & (one.estimate <= worst), limit);
+            });
             batch.clear();
-            let best = self.queue.iter().filter(|one| one.estimate <= worst);
-            batch.extend(best.map(Candidate::wanted));
-            keep(&mut self.queue, |one| one.estimate > worst);
-            self.seen.reserve(batch.len());
-            keep(&mut batch, |one| self.seen.insert((one.part, one.row)));
-            self.score(parts, &batch, workers);
+            self.taken.iter().for_each(|taken| batch.extend(&taken.rows[..taken.count]));
+            if !batch.is_empty() {
+                self.score(parts, &batch, workers);
+            }
             count *= 4;
         }
+        harvests.iter_mut().for_each(|harvest| harvest.old = harvest.candidates.len());
+        self.batch = batch;
     }
 
     /// The narrowest margin whose risk is worth the scoring that it saves.
-    fn margin(&self, most_risk: f32) -> f32 {
+    fn margin(&self, &Sample { ref candidates, stride }: &Sample, most_risk: f32) -> f32 {
         let limit = self.limit();
         let (mut counts, mut errors) = ([0; MARGIN_STEPS], 0.0);
-        let stride = self.queue.len() / SAMPLED_CANDIDATES + 1;
-        let sample = self.queue.iter().step_by(stride);
-        let sampled = sample.len();
-        for one in sample {
+        for one in candidates.iter().filter(|one| one.bound(WIDEST_MARGIN) < limit) {
             let step = (one.estimate - limit) / (MARGIN_STEP * one.error);
             counts[(step as usize).min(MARGIN_STEPS - 1)] += stride;
             errors += one.error;
         }
-        let error = errors / sampled as f32;
-        let mut rows = self.scored + self.outlined + sampled * stride;
+        let left: usize = counts.iter().sum();
+        let error = errors / (left / stride) as f32;
+        let mut rows = self.scored + self.outlined + left;
         let margins = counts.iter().enumerate().rev().map_while(|(step, count)| {
             rows -= count;
             let affordable = most_risk.min(rows as f32 / (ROWS_PER_HIT * self.k as f32));
@@ -214,7 +216,7 @@ impl Reranker {
         tails.sum::<f32>() / count
     }
 
-    /// Scores `rows`. None may have been scored before.
+    /// Scores `rows`.
     pub fn score(&mut self, parts: &[Part<'_>], rows: &[Wanted], workers: &mut Workers) {
         if rows.len() >= WAKING_ROWS {
             workers.share();
@@ -241,15 +243,15 @@ impl Reranker {
     pub fn expect_finalists(
         &mut self,
         parts: &[Part<'_>],
-        candidates: &[Candidate],
+        harvests: &mut Harvests<'_>,
         most_risk: f32,
         workers: &mut Workers,
     ) {
-        self.enqueue(candidates, f32::INFINITY);
-        if self.queue.len() <= EARLY_CANDIDATES {
-            self.score_fair_chances(parts, most_risk, workers);
+        let all = harvests.iter().flat_map(|harvest| &harvest.candidates);
+        let mut hopeful = all.filter(|one| one.bound(WIDEST_MARGIN) < self.limit());
+        if hopeful.nth(EARLY_CANDIDATES).is_none() {
+            self.rerank_rest(parts, harvests, most_risk, workers);
         }
-        self.queue.clear();
         let likely = self.finalists.iter().filter(|one| one.likely_from <= self.limit());
         let scoring = Scoring { parts, point: &self.point, limit: 0.0, uses_outlines: false };
         workers.delegate(scoring.fetcher(&Vec::from_iter(likely.map(|one| one.wanted))));
@@ -310,7 +312,7 @@ impl Reranker {
         }
     }
 
-    /// Has the first `used` shares `work` against the present limit, and collects the new rows that they scored.
+    /// Has the first `used` shares `work` against the present limit, and collects the rows that they scored.
     fn run_on_matches(
         &mut self,
         parts: &[Part<'_>],
@@ -323,13 +325,10 @@ impl Reranker {
         let scoring = Scoring { parts, point: &self.point, limit, uses_outlines };
         let task = MatchTask { scoring, part, k: self.k };
         workers.run(&mut self.shares[..used], |number, share| work(task, number, share));
-        for share in &mut self.shares[..used] {
-            share.scored.retain(|one| self.seen.insert((one.part, one.row)));
-        }
         self.gather(used);
     }
 
-    /// Collects what the first `used` shares have scored.
+    /// Collects what the first `used` shares have scored. A row that is scored again gets the same distance.
     fn gather(&mut self, used: usize) {
         let most = self.k;
         for share in &mut self.shares[..used] {
@@ -338,8 +337,12 @@ impl Reranker {
             self.bytes += std::mem::take(&mut share.bytes);
             self.finalists.append(&mut share.finalists);
             for one in share.scored.drain(..) {
-                if self.best.get(most - 1).is_none_or(|worst| one < *worst) {
-                    self.best.insert(self.best.partition_point(|other| *other < one), one);
+                if self.best.get(most - 1).is_none_or(|worst| one < *worst)
+                    && let at = self.best.partition_point(|other| *other < one)
+                    && self.best.get(at) != Some(&one)
+                    && self.excluded != Some((one.part, one.row))
+                {
+                    self.best.insert(at, one);
                     self.best.truncate(most);
                 }
             }
@@ -350,16 +353,6 @@ impl Reranker {
 /// The chance that a normal value is over so many standard `deviations`.
 fn normal_tail(deviations: f32) -> f32 {
     libm::erfcf(deviations * FRAC_1_SQRT_2) / 2.0
-}
-
-/// An estimate that about `count` of the `queue` are within, going by a sample.
-fn nth_estimate(queue: &[Candidate], count: usize) -> f32 {
-    if queue.len() <= count + count / 2 {
-        return f32::INFINITY;
-    }
-    let stride = count.div_ceil(SAMPLED_ROWS);
-    let mut sample = Vec::from_iter(queue.iter().step_by(stride).map(|one| one.estimate));
-    *sample.select_nth_unstable_by(count / stride, f32::total_cmp).1
 }
 
 /// [`Vec::retain`] with no branch, which would often be mispredicted here.

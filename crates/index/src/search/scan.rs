@@ -6,7 +6,7 @@
 use cellsync_host::Paging;
 
 use super::blocks::Harvest;
-use super::rerank::Reranker;
+use super::rerank::{KEPT_CANDIDATES, Reranker};
 use super::scope::Scope;
 use super::sieve::{Plan, Sieve};
 use super::sift::Scratch;
@@ -44,14 +44,26 @@ struct Shard {
 pub(super) struct Shards([Shard; SHARES]);
 
 impl Shards {
-    fn scan(
-        &mut self,
-        scope: &Scope<'_>,
-        leaves: &[Portion],
-        limit: f32,
-        workers: &mut Workers,
-        harvest: &mut Harvest,
-    ) {
+    /// They stay apart, and so in the caches of the cores that have found them.
+    pub fn harvests(&mut self) -> [&mut Harvest; SHARES] {
+        self.0.each_mut().map(|shard| &mut shard.harvest)
+    }
+
+    /// How many codes have been scanned.
+    pub fn scanned(&self) -> usize {
+        self.0.iter().map(|shard| shard.harvest.scanned).sum()
+    }
+
+    /// Forgets the last search's harvests.
+    pub fn clear(&mut self) {
+        for Harvest { candidates, old, scanned } in self.harvests() {
+            candidates.clear();
+            candidates.shrink_to(KEPT_CANDIDATES);
+            (*old, *scanned) = (0, 0);
+        }
+    }
+
+    fn scan(&mut self, scope: &Scope<'_>, leaves: &[Portion], limit: f32, workers: &mut Workers) {
         let used = leaves.len().clamp(1, workers.shares());
         let batch_len = leaves.len().div_ceil(used * leaves.len().div_ceil(used * BATCH_LEAVES));
         let shards = &mut self.0[..used];
@@ -60,7 +72,6 @@ impl Shards {
                 scope.read_leaves(paging, batch, || primaries::scan(scope, batch, limit, harvest));
             }
         });
-        shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
     }
 
     fn sift(
@@ -68,7 +79,6 @@ impl Shards {
         (scope, sieve): (&Scope<'_>, &Sieve<'_>),
         Plan { lines, sifting, .. }: &Plan,
         workers: &mut Workers,
-        harvest: &mut Harvest,
     ) {
         let used = lines.len().clamp(1, workers.shares());
         let batch_len = lines.len().div_ceil(used * lines.len().div_ceil(used * BATCH_LINES));
@@ -77,7 +87,6 @@ impl Shards {
             let batches = lines.chunks(batch_len).skip(number).step_by(used);
             sifting.sift(scope, sieve, batches, scratch, harvest);
         });
-        shards.iter_mut().for_each(|shard| harvest.take_from(&mut shard.harvest));
     }
 }
 
@@ -119,7 +128,6 @@ impl<'a> Scan<'a> {
         reranker: &Reranker,
         shards: &mut Shards,
         workers: &mut Workers,
-        harvest: &mut Harvest,
     ) -> Round<'a> {
         let limit = reranker.limit();
         if self.scope.part.rule.skips_leaves {
@@ -143,7 +151,7 @@ impl<'a> Scan<'a> {
         if !sieve.is_done() {
             let plan = sieve.plan(scope, reranker.best(), limit);
             if !plan.lines.is_empty() {
-                shards.sift((scope, sieve), &plan, workers, harvest);
+                shards.sift((scope, sieve), &plan, workers);
             }
             leaves = plan.untestable;
         }
@@ -153,7 +161,7 @@ impl<'a> Scan<'a> {
             leaves.extend(nearest);
         }
         if !leaves.is_empty() {
-            shards.scan(scope, &leaves, limit, workers, harvest);
+            shards.scan(scope, &leaves, limit, workers);
         }
         Round::Scanned
     }

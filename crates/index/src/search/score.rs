@@ -138,11 +138,13 @@ impl Share {
     fn score_live(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
         let Share { scorers, count, outlined, bytes, scored, finalists, .. } = self;
         let (records, limit) = (|one: &Wanted| scoring.records(one), scoring.limit);
-        let rows = Lookahead::new(rows.iter(), |one| match &records(one).outlines {
-            outlines if scoring.uses_outlines && !outlines.is_empty() => {
-                outlines.prefetch_place(one.row);
+        let rows = Lookahead::new(rows.iter(), |one| {
+            let (records, word) = (records(one), one.row as usize / 64);
+            prefetch_start(records.live_words().get(word..).unwrap_or_default());
+            match scoring.uses_outlines && !records.outlines.is_empty() {
+                true => records.outlines.prefetch_place(one.row),
+                false => records.prefetch_place(one.row),
             }
-            _ => records(one).prefetch_place(one.row),
         });
         let live = rows.filter(|one| records(one).is_live(one.row));
         let codes = live.map(|one| match scoring.outline(one) {

@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
-use super::blocks::Harvest;
 use super::rerank::{Reranker, Scored};
 use super::scan::{self, Round, Scan, Shards};
 use super::scope::Scope;
@@ -23,9 +22,6 @@ const MOST_HITS_KNOWN: usize = 1024;
 
 /// These rounds are of the nearest leaves. Their finalists' codes can load during the long round that follows.
 const NEAR_ROUNDS: usize = 5;
-
-/// How many candidates' memory a searcher keeps from one search to the next.
-const KEPT_CANDIDATES: usize = 1 << 14;
 
 /// Any more are freed when their searches end.
 const MOST_IDLE_SEARCHERS: usize = 8;
@@ -49,7 +45,6 @@ pub(super) struct Task<'a> {
 pub(super) struct Searcher {
     query: PreparedQuery,
     shards: Shards,
-    harvest: Harvest,
     reranker: Reranker,
 }
 
@@ -82,7 +77,7 @@ impl Searcher {
     fn try_scan(&mut self, task: Task<'_>, uses_outlines: bool) -> Option<Work> {
         let Task { parts, point, selections, .. } = task;
         self.start(task, uses_outlines);
-        let Searcher { query, shards, harvest, reranker } = self;
+        let Searcher { query, shards, reranker } = self;
         query.set(point, parts[0].records.anchors().space().metric());
         let (trust, has_met_damage) = (Trust::current(), AtomicBool::new(false));
         let traffic = Traffic::default();
@@ -105,22 +100,21 @@ impl Searcher {
         let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
         let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());
         let is_outlined = uses_outlines && parts.iter().any(Part::is_outlined);
-        let (mut reranked, mut rounds, mut is_going) = (0, 0, true);
+        let (mut rounds, mut is_going) = (0, true);
         let mut expected = FxHashSet::default();
         while std::mem::take(&mut is_going) {
-            reranker.rerank_likely(parts, &harvest.candidates[reranked..], &mut workers);
-            reranked = harvest.candidates.len();
+            reranker.rerank_likely(parts, &mut shards.harvests(), &mut workers);
             if is_outlined && rounds == NEAR_ROUNDS {
-                reranker.expect_finalists(parts, &harvest.candidates, most_risk, &mut workers);
+                reranker.expect_finalists(parts, &mut shards.harvests(), most_risk, &mut workers);
             }
             rounds += 1;
-            if harvest.scanned >= MOST_HITS_KNOWN {
+            if shards.scanned() >= MOST_HITS_KNOWN {
                 let new = reranker.best().iter().filter(|hit| expected.insert((hit.part, hit.row)));
                 let rows = new.map(|hit| (parts[hit.part as usize].records, hit.row));
                 hits::expect(&Vec::from_iter(rows), &mut workers);
             }
             for scan in &mut scans {
-                match scan.advance(reranker, shards, &mut workers, harvest) {
+                match scan.advance(reranker, shards, &mut workers) {
                     Round::Scanned => is_going = true,
                     Round::LeftMatches(matches) => {
                         reranker.score_matches(parts, scan.scope.number, matches, &mut workers);
@@ -130,7 +124,7 @@ impl Searcher {
             }
         }
         let leaves: usize = scans.iter().map(Scan::leaves).sum();
-        reranker.rerank_rest(parts, &harvest.candidates, most_risk, &mut workers);
+        reranker.rerank_rest(parts, &mut shards.harvests(), most_risk, &mut workers);
         reranker.settle(parts, &mut workers).then_some(())?;
         // A page that failed just now may be of a leaf that had passed its check.
         if has_met_damage.into_inner() || trust != Trust::current() {
@@ -140,7 +134,7 @@ impl Searcher {
         traffic.add(Stage::Rerank, reranker.bytes);
         Some(Work {
             leaves: leaves as u32,
-            scanned: harvest.scanned as u32,
+            scanned: shards.scanned() as u32,
             rescored: reranker.scored as u32,
             outlined: reranker.outlined as u32,
             bytes: traffic.bytes(),
@@ -194,9 +188,7 @@ impl Searcher {
     fn start(&mut self, Task { point, k, hidden, .. }: Task<'_>, uses_outlines: bool) {
         self.reranker.start(point, k, uses_outlines);
         hidden.into_iter().for_each(|row| self.reranker.exclude(0, row));
-        self.harvest.candidates.clear();
-        self.harvest.candidates.shrink_to(KEPT_CANDIDATES);
-        self.harvest.scanned = 0;
+        self.shards.clear();
     }
 }
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_kernels::planes::{GROUPS, LINE_ROWS, TENTHS, Table, bin};
-use itertools::Itertools;
 
 use super::reach::Planed;
 use super::rerank::Scored;
@@ -82,6 +81,7 @@ impl<'a> Sieve<'a> {
     /// Measures the leaves of the branches that have planes. Returns those that the planes can't answer for, too.
     pub fn measure(scope: &Scope<'a>, workers: &mut Workers) -> (Sieve<'a>, Vec<Portion>) {
         let (mut queries, mut jobs) = (Vec::<Centred<'a>>::new(), Vec::new());
+        let mut firsts = vec![0];
         for at in 0..scope.part.branches.len() as u32 {
             let Some(cover) = scope.cover(at) else { continue };
             let centre = &cover.planes.centre;
@@ -90,34 +90,44 @@ impl<'a> Sieve<'a> {
                 queries.push(Centred::new(scope.query, centre));
                 queries.len() - 1
             });
-            jobs.push((at, cover, query));
+            let first = firsts[jobs.len()];
+            jobs.push((at, cover, query, first));
+            firsts.push(first + cover.planes.leaves.len() as u32);
         }
         let used = workers.shares().min(jobs.len());
         let share = |at| &jobs[at * jobs.len() / used..(at + 1) * jobs.len() / used];
-        let mut shares = Vec::from_iter((0..used).map(|at| (share(at), vec![], vec![])));
-        workers.run(&mut shares, |_, (jobs, branches, lacking)| {
-            branches.extend(jobs.iter().map(|&(at, cover, query)| {
-                Planed::measure(scope, at, cover, (query, &queries[query]), lacking)
+        let mut shares = Vec::from_iter((0..used).map(|at| (share(at), vec![], vec![], vec![])));
+        workers.run(&mut shares, |_, (jobs, branches, lacking, keys)| {
+            keys.reserve(jobs.iter().map(|(_, cover, ..)| cover.planes.leaves.len()).sum());
+            branches.extend(jobs.iter().map(|&(at, cover, query, first)| {
+                let planed = Planed::measure(scope, at, cover, (query, &queries[query]), lacking);
+                keys.extend(planed.keys(first));
+                planed
             }));
         });
         let (mut sieve, mut lacking) = (Sieve { queries, ..Sieve::default() }, Vec::new());
-        for (_, mut branches, mut portions) in shares {
+        let mut all_keys = Vec::with_capacity(firsts[jobs.len()] as usize);
+        for (_, mut branches, mut portions, mut keys) in shares {
             sieve.branches.append(&mut branches);
             lacking.append(&mut portions);
+            all_keys.append(&mut keys);
         }
-        sieve.find_nearest();
+        sieve.find_nearest(all_keys, &firsts);
         (sieve, lacking)
     }
 
-    fn find_nearest(&mut self) {
-        let each = self.branches.iter().enumerate().map(|(branch, planed)| {
-            planed
-                .distances
-                .iter()
-                .map(move |&(distance, leaf)| (distance, (branch, leaf as usize)))
-        });
-        let nearest = each.kmerge_by(|a, b| a.0 < b.0).map(|(_, leaf)| leaf);
-        self.nearest = nearest.take(NEAREST_LEAVES[NEAREST_LEAVES.len() - 1]).collect();
+    /// It is given the [`Planed::keys`] of all the branches, and where each one's are counted from.
+    fn find_nearest(&mut self, mut keys: Vec<u64>, firsts: &[u32]) {
+        let count = NEAREST_LEAVES[NEAREST_LEAVES.len() - 1];
+        if keys.len() > count {
+            keys.select_nth_unstable(count);
+            keys.truncate(count);
+        }
+        keys.sort_unstable();
+        self.nearest = Vec::from_iter(keys.iter().map(|&key| {
+            let branch = firsts.partition_point(|&first| first <= key as u32) - 1;
+            (branch, (key as u32 - firsts[branch]) as usize)
+        }));
     }
 
     pub fn is_done(&self) -> bool {
@@ -252,8 +262,12 @@ impl<'a> Sieve<'a> {
         let mut lines = Vec::with_capacity(self.branches.iter().map(|it| it.is_tested.len()).sum());
         for (branch, planed) in (0..).zip(&self.branches) {
             if planed.reaches.iter().any(|reach| reach.is_within(limit)) {
-                let left = (0..).zip(&planed.is_tested).filter(|(_, is_tested)| !**is_tested);
-                lines.extend(left.map(|(line, _)| Place { branch, line }));
+                let mut start = 0;
+                for run in planed.is_tested.split(|&is_tested| is_tested) {
+                    let end = start + run.len() as u32;
+                    lines.extend((start..end).map(|line| Place { branch, line }));
+                    start = end + 1;
+                }
             }
         }
         lines

@@ -121,7 +121,10 @@ impl Sifting {
         if matches.is_some_and(is_empty) {
             return;
         }
-        let (mut test, bins) = self.open(planed, query, line);
+        let (mut test, bins) = Isa::best().widen(
+            #[inline(always)]
+            || self.open(planed, query, line),
+        );
         if let Some(matches) = matches {
             test.open.0.iter_mut().zip(matches.0).for_each(|(open, matches)| *open &= matches);
         }
@@ -135,7 +138,7 @@ impl Sifting {
     /// A test of those of a line's groups that may have a hit, and the bins of their least cosines.
     ///
     /// Each loop over the groups is simple, so that it is done in vectors.
-    #[inline(never)]
+    #[inline(always)]
     fn open(&self, planed: &Planed<'_>, query: &Centred<'_>, line: u32) -> (Test, [u8; GROUPS]) {
         let groups = &planed.planes.groups[line as usize];
         let (mut test, mut bins) = (Test { line, ..Test::default() }, [0; GROUPS]);

@@ -88,7 +88,14 @@ impl Roster {
         let of_sections = marked.lines.chunks_mut(SECTION_SLOTS / LINE_ROWS);
         for (section, lines) in self.sections.iter().zip(of_sections) {
             let groups = bytemuck::cast_slice_mut(lines);
-            let count = dispatch!(isa, mark(section: &Section, bitmap: &[u64], groups: &mut [u32]) -> usize);
+            let count = match isa.level() {
+                // SAFETY: an `Isa` of this level exists only if the processor has its features.
+                #[cfg(target_arch = "x86_64")]
+                crate::Level::Avx512 => unsafe { mark_by_compressing(section, bitmap, groups) },
+                _ => {
+                    dispatch!(isa, mark(section: &Section, bitmap: &[u64], groups: &mut [u32]) -> usize)
+                }
+            };
             marked.count += count;
             marked.bytes += size_of_val(&section.words[..]);
             marked.bytes += size_of_val(&section.slots[..]).min(64 * count);
@@ -155,6 +162,40 @@ fn mark<S>(_: S, section: &Section, bitmap: &[u64], groups: &mut [u32]) -> usize
                 );
                 *groups.get_unchecked_mut(slot / GROUP_ROWS) |= 1 << (slot % GROUP_ROWS);
             }
+        }
+        count += len;
+    }
+    count
+}
+
+/// [`mark`] with no loop over a word's matches, whose end is nearly always mispredicted.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "bmi2,popcnt,avx512f,avx512bw,avx512vbmi2")]
+fn mark_by_compressing(section: &Section, bitmap: &[u64], groups: &mut [u32]) -> usize {
+    use std::arch::x86_64::{_mm512_maskz_compress_epi16, _mm512_maskz_loadu_epi16, _pext_u64};
+
+    let (mut found, mut count) = ([0_u16; 2 * BATCH], 0);
+    for words in section.words.chunks(2 * BATCH / 64) {
+        let mut len = 0;
+        for word in words {
+            prefetch_at(cast_slice(bitmap), 8 * (word.number as usize + 2 * WORDS_AHEAD));
+            let places = _pext_u64(word.matches(bitmap), word.rows);
+            if places == 0 {
+                continue;
+            }
+            for half in [0, 32] {
+                let start = section.slots.as_ptr().wrapping_add(usize::from(word.first) + half);
+                prefetch_line(start.wrapping_add(64 * 2 * WORDS_AHEAD).cast());
+                let mask = (places >> half) as u32;
+                // SAFETY: it reads only the mask's places, and each bit of a word has a slot.
+                let slots = unsafe { _mm512_maskz_loadu_epi16(mask, start.cast()) };
+                let slots: [u16; 32] = bytemuck::cast(_mm512_maskz_compress_epi16(mask, slots));
+                found[len..][..32].copy_from_slice(&slots);
+                len += mask.count_ones() as usize;
+            }
+        }
+        for &slot in &found[..len] {
+            groups[usize::from(slot) / GROUP_ROWS] |= 1 << (usize::from(slot) % GROUP_ROWS);
         }
         count += len;
     }

@@ -13,7 +13,7 @@ use bytemuck::cast;
 use crate::Isa;
 use crate::simd::{Simd, blocks, blocks_mut, dispatch};
 
-pub use coarse::CoarsePoint;
+pub use coarse::{CoarsePoint, Top};
 pub use rough::RoundedPoint;
 
 /// The most bits a value.

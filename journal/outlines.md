@@ -8,7 +8,7 @@ Under a cap of 1 GB, a quarter of the codes were on the disk. Each round of a se
 
 ## The design
 
-An *outline* is a code's header and its top four planes, 206 bytes at 384 dimensions. It is scaled so that what it leaves out is at right angles to the code's residual, and it notes the length of that.
+An *outline* is a code's header and its top four planes, 206 bytes at 384 dimensions. Its values are the middles of their levels. It is scaled so that what it leaves out is at right angles to the code's residual, and it notes the length of that.
 So its estimate has no bias, and an error that is known for each row: about a seventh of a one-bit code's.
 
 A search ranks rows by their outlines' upper bounds, three errors over the estimate, and that gives its limit. Rows whose lower bounds are within the limit are *finalists*. Only they are read, and their scores are those of the full codes.

@@ -87,11 +87,79 @@ One search in 14 is in a random direction, and those are nearly all of the slowe
 
 The p50 was 1.7 ms for held-out queries, 1.8 to 2.5 for typed ones and means, 3.2 for noisy ones and 10.4 for random directions.
 
+## The hard queries
+
+Those profiles named reranking as the next bottleneck. `search_bench` searched the 2M real texts on four cores of the Xeon VM, ahead of builds that kept it at a load of 60 to 100.
+It had no cap and no deltas. Outlines were forced on, so the codes had left the page cache, and each was read from the disk once. Each kind has 1,000 queries, a millisecond apart.
+Both builds had the release settings, and ran three times in turn. Each figure is a step's median, in µs on the calling thread, so they don't add up.
+
+| Step, before → after | Fault notes | Noisy | Random directions |
+| --- | ---: | ---: | ---: |
+| Measuring the leaves, and finding the nearest | 210 → 169 | 211 → 181 | 216 → 184 |
+| Planning rounds, on one thread | 89 → 84 | 90 → 91 | 96 → 94 |
+| Planes of the nearest leaves | 200 → 180 | 339 → 327 | 707 → 629 |
+| Planes of the rest | 511 → 451 | 870 → 860 | 1,903 → 1,659 |
+| Choosing batches | 76 → 74 | 219 → 189 | 2,045 → 589 |
+| Scoring outlines | 88 → 77 | 285 → 222 | 1,899 → 1,258 |
+| The finalists' codes, on one thread | 77 → 74 | 220 → 204 | 429 → 388 |
+| The start and the hits, on one thread | 59 → 51 | 61 → 55 | 143 → 61 |
+| **Total** | **1,344 → 1,173** | **2,321 → 2,146** | **7,691 → 4,887** |
+| Rows that survive the planes; outlines scored | 23,600; 217 | 56,800; 2,290 | 167,000; 26,500 |
+
+| Kind | Recall | p50 in ms, before | After | p99 in ms, before | After |
+| --- | --- | --- | --- | --- | --- |
+| Held out | 0.9969 → 0.9970 | 1.08 to 1.16 | 0.96 to 1.08 | 1.8, 3.0, 6.4 | 1.5, 1.6, 5.0 |
+| Fault notes | 0.9956 → 0.9957 | 1.34 to 1.40 | 1.16 to 1.23 | 2.2, 2.6, 3.2 | 1.8, 1.8, 3.6 |
+| One word | 0.9978 → 0.9978 | 1.16 to 1.21 | 1.03 to 1.12 | 2.3, 2.6, 2.7 | 2.0, 2.1, 2.9 |
+| Part numbers | 0.9946 → 0.9944 | 1.25 to 1.37 | 1.09 to 1.29 | 2.2, 3.1, 3.9 | 1.7, 2.3, 3.4 |
+| Noisy | 0.9920 → 0.9918 | 2.2 to 2.5 | 2.0 to 2.3 | 5.6, 7.3, 11.0 | 4.1, 6.3, 8.5 |
+| Random directions | 0.9875 → 0.9872 | 7.2 to 8.5 | 4.8 to 5.2 | 14.9, 15.6, 38.3 | 10.8, 11.1, 13.7 |
+
+The p99s show the machine's load as much as the search. An index of 20,000 texts on one core took as long as before, to within 7%.
+
+### What each change gained
+
+These are from one run each, of 200 queries, while the machine's load changed.
+
+| Change | Gain in µs |
+| --- | --- |
+| No set of seen rows: a scored candidate leaves its list | Not timed alone |
+| Outlines are read in place by the 8-bit kernel, as the middles of their levels | About a third of their processor time. Their variance fell too, and random directions have 49 finalists, not 55. |
+| Candidates stay with the share that found them, and each core chooses among its own | None alone, since the caller still sampled half of them for the first batch. |
+| A first batch has at least one candidate in 64 | 700 for random directions |
+| One sample for the margin and the batch, copied before it is read | About 100 for those |
+| Selecting the 256 nearest leaves from integer keys, and not sorting each branch and merging | 45 |
+| Opening a line in AVX2 or AVX-512 | 18 |
+| Marking a filter's matches by compressing their slots, in AVX-512 | 210 under a filter of 10%, and 30 under one of 1% |
+
+These gained under 3%, and were dropped: fetching planes, survivors or outlines only into the second cache; fetching 12 outlines ahead and not 6; adding candidates with no branch;
+and leaving the far round's likely hits to the last reranking. Sharing the choice among as few as 256 candidates cost 3 µs more than from 2,048.
+
+I had guessed that working out anchors was much of an outline's cost. It is about a tenth.
+
+## What the heap holds
+
+| | MB | Bytes a row |
+| --- | ---: | --- |
+| Outlines | 412 | 206 |
+| Slots: each row's signs in one cache line, with its factors | 136 | 64, and a 16th for part-filled groups |
+| Planes of the same signs | 102 | 48, and that 16th |
+| Rosters and the groups' bounds | under 10 | |
+| Copies of filters' columns | 20, and at most 32 | |
+| The rest of a tablet at its peak, by subtraction | 45 | |
+
+The first four are worked out from the layouts, and `search_bench` has a heap of 659 MB. The signs are held twice, and every search reads both: a few planes of all rows, and all the signs of a few.
+Without slots a survivor would cost its outline, 170 ns and not 25. An outline's top plane is no third copy, since it is measured from an anchor and not from the leaf's centroid. The leaves' own blocks are on the disk.
+So nothing was cut. Outlines of three planes would save 96 MB, for [a p99 of 4.7 ms and not 3.3](outlines.md#what-each-change-gains).
+
 ## What stands in the way
 
-The typical search takes 2.7 times the limit, and the p99 five times. The target of 2.5 ms is missed.
+Typed and held-out queries had a p99 under 2.5 ms in two runs of three, with no cap. Noisy ones miss it, and random directions miss their 4 ms even at p50.
 
-- **The slowest are now the hardest queries.** On the Xeon, the 5% that score most rows spent 1,040 of 3,090 µs on reranking 2,900 outlines. Half of that is on one thread: choosing batches and margins, and the set of rows seen.
-- **An outline costs its thread about 0.5 µs,** as it is copied into the form of a code and each share works out its anchors anew. Random directions score 29,000. A kernel for outlines, or a screen before them, was not tried.
-- **Helpers are idle for a quarter of a search,** during that, the planning, and the ends of about twenty shared jobs.
+- **The planes of hard queries.** Random directions spend 2.3 ms on them, and their 167,000 survivors alone take 1.1 ms at 26 ns each. Only fewer survivors would help much.
+- **The limit from outlines is three errors too high.** With all codes in memory the same queries have 134,000 survivors and score 15,000 rows. A bound on the tenth hit, and not on each row, would win back some of that.
+  It was not built, since it would also give up the recall that the slack brings: 0.988 against 0.983.
+- **An outline costs its thread 170 ns,** where its bytes take about 35 to arrive. No part of that stands out.
+- **A quarter of a typical search is on one thread,** in six steps of under 0.1 ms each. The caller also waits for a tenth of its time at the ends of shared jobs.
+- **A filter's column that finds no room among the copies** is hashed in every search. That is the likely cause of 0.35 ms more under the last filter that was tried.
 - **The one wait for the disk remains.** No layout under 1 GB holds the planes, the payloads and all the codes, and a hit's score and check need its whole code.

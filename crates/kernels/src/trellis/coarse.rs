@@ -159,8 +159,8 @@ impl CoarsePoint {
 #[inline(always)]
 fn dot<S: Simd>(s: S, coded: &Coded, point: &CoarsePoint) -> f32 {
     let (mut reader, mut start) = (Reader::new(s, coded, S::BIAS), [0; LANES]);
-    for i in 0..LANES {
-        start[i] = -i32::from(S::BIAS) * point.lane_sums[i];
+    for (start, sum) in start.iter_mut().zip(point.lane_sums) {
+        *start = -i32::from(S::BIAS) * sum;
     }
     let mut sums = cast(start);
     for values in &point.blocks {

@@ -33,7 +33,7 @@ pub use raw_json::RawJson;
 pub use records::StoredRecord;
 pub use room::OwnersRoom;
 pub use search::{Found, Hit, Query, Stage, Work, search};
-pub use snapshot::Snapshot;
+pub use snapshot::{LeanSnapshot, Snapshot};
 pub use transaction::Transaction;
 pub use words::{
     DistanceScale, MAX_TEXT_BYTES, PayloadTerms, Placed, Ranker, TermCache, TextError, TextQuery,

@@ -1,20 +1,44 @@
 //! One commit of an index, as readers see it.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use cellsync_codec::{Anchors, CellSum, Key, Member, Metric, Record};
 use cellsync_kernels::{Isa, dense};
 
 use crate::ReserveHandle;
-use crate::records::{Records, Row, StoredRecord};
+use crate::records::{Outlines, Records, Row, StoredRecord};
 use crate::search_index::SearchIndex;
 
 /// Immutable, and cheap to clone. It stays readable whatever the writer does next.
+/// To keep it for longer than a search, make it a [`LeanSnapshot`].
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub(crate) records: Records,
     pub(crate) search_index: SearchIndex,
     pub(crate) note: Bytes,
     pub(crate) reserve: ReserveHandle,
+}
+
+/// A snapshot for work that outlasts a search. It has no outlines or planes, which can't be evicted, so
+/// their memory is freed as soon as upkeep drops or replaces them. Its searches are only slower.
+#[derive(Clone, Debug)]
+pub struct LeanSnapshot(Snapshot);
+
+impl From<Snapshot> for LeanSnapshot {
+    fn from(mut snapshot: Snapshot) -> LeanSnapshot {
+        snapshot.records.outlines = Outlines::default();
+        snapshot.search_index.drop_planes();
+        LeanSnapshot(snapshot)
+    }
+}
+
+impl Deref for LeanSnapshot {
+    type Target = Snapshot;
+
+    fn deref(&self) -> &Snapshot {
+        &self.0
+    }
 }
 
 impl Snapshot {

@@ -111,9 +111,7 @@ impl Index {
         self.give_up_refused_files();
         self.read_again();
         // Changes may follow each other with no upkeep between, as in a first download.
-        if !self.last.records.outlines.is_empty()
-            && self.outlining_step() == Some(outlining::Step::Drop)
-        {
+        if self.must_drop_outlines() {
             self.outline(outlining::Step::Drop);
         }
         if self.lacks_planes() {
@@ -187,6 +185,12 @@ impl Index {
         self.due_tasks().next().is_some()
     }
 
+    /// Whether the next step of [`Index::maintain`] frees the outlines' memory, which can't wait.
+    pub fn must_drop_outlines(&self) -> bool {
+        !self.last.records.outlines.is_empty()
+            && self.outlining_step() == Some(outlining::Step::Drop)
+    }
+
     /// Damage that no repair mends would otherwise keep it trying for ever.
     fn may_derive(&self) -> bool {
         self.failed_derivations < TRIES_OF_A_CHANGE && !self.last.is_damaged()
@@ -239,6 +243,11 @@ impl Index {
     /// One short step of upkeep: dropping damage, warming, maintaining the leaves or reclaiming disk.
     /// Apart from damage, it changes no record.
     pub fn maintain(&mut self) -> Result<()> {
+        // This needs no disk, so no task that is slow or keeps failing may come before it.
+        if self.must_drop_outlines() {
+            self.outline(outlining::Step::Drop);
+            return Ok(());
+        }
         let mut outcome = Ok(());
         for task in self.due_tasks() {
             let room = self.store.room()?;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use cellsync_codec::{Key, Record};
-use cellsync_index::Snapshot;
+use cellsync_index::{LeanSnapshot, Snapshot};
 use cellsync_protocol::v2::Receipts;
 use cellsync_protocol::{KeyedRecords, Pack, RecordLists, Resource, Route, Step, open};
 use parking_lot::Mutex;
@@ -42,7 +42,7 @@ pub(crate) struct First {
     /// The version that the last such download reached.
     version: Option<u64>,
     /// The replica after the first records of the step's own version, if those have changed it.
-    base: Arc<Mutex<Option<Snapshot>>>,
+    base: Arc<Mutex<Option<LeanSnapshot>>>,
     /// The keys that later versions have changed. The rest mustn't bring their old records back.
     ahead: Arc<BTreeSet<Key>>,
 }
@@ -58,7 +58,7 @@ impl First {
 pub(crate) enum Progress {
     /// The snapshot is let go once it has been compared, as it pins files that upkeep has replaced.
     Begun {
-        base: Box<Snapshot>,
+        base: Box<LeanSnapshot>,
         cell_versions: Vec<u64>,
         epochs_differ: bool,
     },

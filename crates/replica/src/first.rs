@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{AnchorId, Anchors, Key, Member};
-use cellsync_index::{Filter, Snapshot};
+use cellsync_index::{Filter, LeanSnapshot, Snapshot};
 use cellsync_protocol::{KeyedRecords, MemberSet, Resource, Step, Table, open};
 use parking_lot::Mutex;
 
@@ -69,7 +69,7 @@ pub(crate) struct FirstPart {
     /// Whether no more first records follow.
     pub is_final: bool,
     /// Where [`crate::Replica::install`] leaves the snapshot, for the rest to be compared with.
-    pub outcome: Arc<Mutex<Option<Snapshot>>>,
+    pub outcome: Arc<Mutex<Option<LeanSnapshot>>>,
 }
 
 impl FirstDownload {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Index, OwnersRoom, Snapshot};
+use cellsync_index::{Index, LeanSnapshot, OwnersRoom, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use serde::{Deserialize, Serialize};
 
@@ -208,7 +208,8 @@ impl Replica {
         let staging =
             Staging::open(disk, self.dir.join(STAGING_DIR), &step, self.bad_copy.clone())?;
         let epochs_differ = self.epoch_with(step.target.epoch) == MIXED_EPOCHS || step.restored;
-        let (base, from, mut first) = (self.index.snapshot(), self.version(), First::default());
+        let base = LeanSnapshot::from(self.index.snapshot());
+        let (from, mut first) = (self.version(), First::default());
         if from.is_none() && self.overtakings < MAX_OVERTAKINGS {
             first.begin(&base, &step, &staging);
         }
@@ -313,7 +314,7 @@ impl Replica {
         }
         let mut change = self.index.begin();
         apply::first_records(&change.base(), &mut change, first)?;
-        *first.outcome.lock() = Some(change.commit(&note.encode())?);
+        *first.outcome.lock() = Some(change.commit(&note.encode())?.into());
         self.note = note;
         Ok(())
     }
@@ -345,7 +346,7 @@ impl Replica {
     pub fn is_busy(&self) -> bool {
         // During a first download, each part would undo the upkeep done after the last.
         let worthwhile = self.note.manifest.is_some() || self.index.snapshot().is_damaged();
-        worthwhile && self.index.is_busy()
+        if worthwhile { self.index.is_busy() } else { self.index.must_drop_outlines() }
     }
 
     /// One short step of [`Index::maintain`].

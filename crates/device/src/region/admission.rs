@@ -165,13 +165,7 @@ impl Region {
         if way != Way::Disk {
             Ok(replica.begin_in_memory(step, most_bytes / DISK_BYTES_PER_DOWNLOADED_BYTE))
         } else {
-            let was_damaged = replica.view().snapshot.is_damaged();
-            let download = admitted.map(|()| replica.begin(step));
-            if was_damaged {
-                // Its commit reads failed pages again, and so leaves upkeep nothing to do and show.
-                self.show_maintained(replica);
-            }
-            download
+            admitted.map(|()| self.begin_on_disk(replica, step))
         }
     }
 

@@ -98,7 +98,18 @@ impl Region {
 
     pub fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
         self.admission.lock().target_count = Some(step.target.count);
-        self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?.begin(step)
+        self.begin_on_disk(self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?, step)
+    }
+
+    pub(super) fn begin_on_disk(
+        &self,
+        replica: &mut Replica,
+        step: Step,
+    ) -> cellsync_replica::Result<Download> {
+        let download = replica.begin(step);
+        // Its commit may read failed pages again or drop the outlines, which leaves upkeep nothing to show.
+        self.show_maintained(replica);
+        download
     }
 
     /// See [`Replica::forget_version`]. A version with records stays unless the disk has ample room for

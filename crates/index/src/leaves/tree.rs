@@ -141,6 +141,15 @@ impl Tree {
         *branch = Arc::new(Branch::clone(branch).covered(cover));
     }
 
+    /// Lets go of every branch's planes.
+    pub fn uncover(&mut self) {
+        for at in 0..self.branches.len() {
+            if self.branches[at].cover.is_some() {
+                self.branch_mut(at as u32).cover = None;
+            }
+        }
+    }
+
     /// The blobs that searches don't read, since planes answer for them.
     pub fn planed_blobs(&self) -> impl Iterator<Item = BlobId> {
         let covered = self.branches.iter().filter_map(|it| Some((it, it.cover.as_ref()?)));

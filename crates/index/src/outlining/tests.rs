@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::{Memory, Step};
-use crate::{Filter, Index, Original, Query, Snapshot, search};
+use crate::{Filter, Index, LeanSnapshot, Original, Query, Snapshot, search};
 
 const DIM: usize = 128;
 const MB: u64 = 1_000_000;
@@ -153,6 +153,34 @@ fn a_change_drops_the_outlines_if_memory_is_short_and_upkeep_does_if_the_codes_f
         settle(&mut index);
         assert_eq!(is_outlined(&index), are_kept);
     }
+}
+
+#[test]
+fn a_lean_snapshot_keeps_neither_outlines_nor_planes_and_finds_the_same_record() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 21_000, 1);
+    let (mut index, _) = settled(&space, &points);
+    index.outline(Step::Begin(4));
+    let whole = index.snapshot();
+    let covers = whole.search_index.part(&whole.records).branches.iter().flat_map(|it| &it.cover);
+    let planes = Vec::from_iter(covers.map(|cover| Arc::downgrade(&cover.planes)));
+    assert!(!planes.is_empty() && whole.records.outlines.bytes() > 0);
+    let lean = LeanSnapshot::from(whole);
+    drop(index);
+    assert_eq!(lean.records.outlines.bytes(), 0);
+    assert!(planes.iter().all(|planes| planes.strong_count() == 0));
+    assert_eq!(answer(&lean, &points[7], None)[0].0, "7");
+}
+
+#[test]
+fn upkeep_drops_the_outlines_before_any_other_work_if_memory_is_short() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let (mut index, disk) = settled(&space, &points(&space, 0.5, 1000, 1));
+    index.outline(Step::Begin(4));
+    index.snapshot().records.note_damage();
+    disk.set_cache_bytes(100 * MB);
+    index.maintain().unwrap();
+    assert!(index.snapshot().records.outlines.is_empty());
 }
 
 /// Among thousands of near-ties, the lowest of the upper bounds are mostly those that fail.

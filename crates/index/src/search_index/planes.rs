@@ -65,6 +65,11 @@ impl SearchIndex {
         has_grown
     }
 
+    /// Leaves searches to scan the leaves.
+    pub fn drop_planes(&mut self) {
+        self.tree.uncover();
+    }
+
     /// The positions of the branches whose planes are missing or far behind, or else of one whose planes are worn.
     fn branches_due(&self, records: &Records, disk: &dyn Disk) -> Vec<usize> {
         let branches = &self.tree.branches;

@@ -661,6 +661,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A setting hid a lost slot, and a whole restore then revived its delete](setting-hides-a-lost-slot.md)
 - [Open: a fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [After a lossy restore, a second wipe of one name reaches nobody](open-repeated-wipes.md)
+- [Open: an app that suddenly takes much memory is killed beside outlines](open-sudden-allocation-beside-outlines.md)
 - [A held capture that was never confirmed took the backup's mode](unanswered-held-capture.md)
 - [An old tablet's fast calendar undid a delete after a lossy restore](fast-old-tablets-resend-undid-a-delete.md)
 - [Open: resends undo the writes of a rebooted snapshot from before the nodes' upgrade](open-old-nodes-rebooted-snapshot.md)
@@ -784,6 +785,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [Queries that shared an offset lost recall among records on a line](shared-offset-on-a-line.md)
 - [The second bit lost recall far from the origin](second-bit-far-from-the-origin.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
+- [A download kept dropped outlines, and the tablet was killed](outlines-pinned-by-a-download.md)
 - [Writes were confirmed behind a damaged last slot](confirmed-behind-a-damaged-last-slot.md)
 - [After over 128 opens with unsent captures, a tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)
 - [A silently lost node kept deletes from idle tablets for 55 s](lost-node-held-polls.md)
@@ -794,3 +796,4 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A backup over a slow link never ended](backup-repeated-its-transfers.md)
 - [A tablet didn't open on an f2fs that had stopped](stopped-f2fs.md)
 - [Open: receipts wait for a store that only reads](open-receipts-wait-for-a-frozen-store.md)
+- [Open: a backup lacks the copies of floors](open-backup-lacks-copies-of-floors.md)

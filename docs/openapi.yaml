@@ -210,7 +210,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Stores a file of up to 32 MiB, which the region's tablets can read
-      description: Every call about files answers 409 `no_file_store` on a node that was started without `--files`.
+      description: Every call about files answers 409 `no_file_store` on a node that was started without `--files`, and 409 `other_file_store` on one whose `--files` is not the cloud's.
       requestBody:
         content: {application/octet-stream: {}}
       responses:

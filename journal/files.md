@@ -37,9 +37,22 @@ Syncing both folders left one failure in eleven seeds, since that sync can itsel
 
 **A region exists once its tablet is enrolled.** It doesn't, until its first record. A file that came first went to the inbox even where regions share, and the office couldn't put one. Both now follow what the region will be.
 
+An independent test found four more.
+
+**An upload should give way to everything.** It can't resume, so a version every 3 s kept a photo of 200 KB from ever arriving, and the link was full of its beginnings.
+Versions come the other way, and a few captures pass between the pieces of a paced file. So only a backlog of over 32 writes ends an upload now. That number doubles each time until a file is confirmed, which bounds the waste of any steady load.
+A pause after giving way would have bounded the waste, but the photo would still never arrive. Holding back the next piece would waste nothing, but proxies and nodes drop a silent body, and in a sync by hand nobody would send the captures meanwhile.
+
+**The guess of the speed need only change at a confirmation.** After a fast link each whole photo went into the socket, gave way, and went on being sent. Now an upload sets the guess back to 160 kbps at most, and only a timely confirmation keeps more.
+The first photo after the link has slowed still goes into the socket whole, as nothing shows the change before then.
+
+**The region's mode on arrival says who may read a file.** A lossy restore can undo a change to holding, and the tablet then keeps its capture held, but the photo was shared. So was the late photo of a deleted region.
+The tablet already remembers the last capture that may have been held. An outgoing file now has that number in its name, and asks for the inbox if the region held when it was saved, or the number has changed since.
+The mode at the save alone would miss a tablet that heard of the change afterwards. "The region has ever held" would keep every later photo from the other tablets.
+
+**Nodes needn't check `--files`.** A node with a mistyped one confirmed photos that no other could find. The store of files now has a random identity, and the store of records a copy, which the first call about files creates if it is absent.
+The cloud's own identity in the store of files would not tell two new places apart. A check at the start would let an outage of that store keep a node from taking captures, and would miss a volume that goes later. Each upload costs two more small reads.
+
 ## What is left
 
-Files wait while a capture waits for its round, though the link is idle then. With a capture every 6 s in a region that holds them, a large file is often begun and given up: see the manual's figures.
-Letting files use that time would delay no capture. It was left out, since "only while nothing waits" is the simpler promise.
-
-Nothing checks that all nodes were given the same `--files`. A mark of the cloud's identity in that store would catch an empty mount point, but not a second place that is new too.
+No upload begins while a capture waits for its round, though the link is idle then. Letting files use that time would delay no capture. It was left out, since "only while nothing waits" is the simpler promise.

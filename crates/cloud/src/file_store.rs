@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `inbox/REGION/NAME` | a tablet's upload to a region that holds its captures | the office |
 //! | `shared/REGION/NAME` | any other file, and one that the office has shared | also the region's tablets |
+//! | `identity` | random bytes, of which the store of records has a copy | nodes |
 //!
 //! A name is the hash of its bytes, so writes need no order: each has the same bytes, and mends a
 //! damaged copy.
@@ -11,11 +12,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use cellsync_admin::{DeleteFiles, FileInfo, FileName, FilePage};
-use cellsync_store::Store;
-use cellsync_store::context::Metrics;
+use cellsync_store::context::{Context, Metrics};
+use cellsync_store::{IDENTITY, Store};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::path::Path;
@@ -29,12 +31,16 @@ const TRANSFER_BYTES: usize = 256 << 20;
 pub(crate) const FILES_AT_ONCE: usize = 32;
 /// How many objects' paths a delete spells out at once.
 const DELETED_AT_ONCE: usize = 10_000;
+/// In the store of records, the identity of the store of files that the cloud first used.
+const FILES_IDENTITY: &str = "files-identity";
 
 /// Where a cloud keeps its files. Every node must be given the same place.
 pub struct FileStore {
     /// With metrics of its own, so that its outage never makes a node seem unfit for captures.
     store: Store,
     lists_in_order: bool,
+    /// Whether the last look found it to be the cloud's.
+    was_the_clouds: AtomicBool,
     pub(crate) uploads: Arc<Budget>,
     pub(crate) downloads: DownloadCache,
 }
@@ -65,9 +71,34 @@ impl FileStore {
         FileStore {
             store: Store::new(objects, tuning.store_timeout, Arc::new(Metrics::default())),
             lists_in_order,
+            was_the_clouds: AtomicBool::new(false),
             uploads: Budget::new(TRANSFER_BYTES),
             downloads: DownloadCache::new(TRANSFER_BYTES),
         }
+    }
+
+    /// Whether this is the place that the other nodes use. The first that any of them asks about is.
+    pub(crate) async fn is_the_clouds(&self, context: &Context) -> Result<bool> {
+        let (own, copy) = (Path::from(IDENTITY), Path::from(FILES_IDENTITY));
+        let compare = async {
+            if let Some(known) = context.store.get_value::<[u8; 16]>(&copy).await? {
+                return Ok(self.store.get_value(&own).await? == Some(known));
+            }
+            let identity =
+                self.store.get_or_create(&own, || Ok(context.host.random::<16>())).await?;
+            Ok(context.store.get_or_create(&copy, || Ok(identity)).await? == identity)
+        };
+        let is_the_clouds = match compare.await {
+            // A flipped bit is no sign of another place, and shouldn't stop every file.
+            Err(Error::Damaged(_)) => true,
+            outcome => outcome?,
+        };
+        self.was_the_clouds.store(is_the_clouds, Relaxed);
+        Ok(is_the_clouds)
+    }
+
+    pub(crate) fn was_the_clouds(&self) -> bool {
+        self.was_the_clouds.load(Relaxed)
     }
 
     /// Stores `bytes`, whose hash is `name`.

@@ -73,13 +73,14 @@ pub fn inbox_path(region: &str) -> String {
 }
 
 /// `POST` a file's bytes here. The reply is its [`confirmation`].
-pub fn upload_path(region: &str, name: FileName) -> String {
-    format!("/sync/v1/regions/{region}/files/{name}")
+/// With `hold` the file is for the office alone, whatever the region's mode is by now.
+pub fn upload_path(region: &str, name: FileName, hold: bool) -> String {
+    format!("{}/{name}?hold={hold}", inbox_path(region))
 }
 
 /// `GET` a [`PieceHead`] here, and then up to `limit` bytes of the file from `offset` on.
 pub fn piece_path(region: &str, name: FileName, offset: u64, limit: u64) -> String {
-    format!("{}?offset={offset}&limit={limit}", upload_path(region, name))
+    format!("{}/{name}?offset={offset}&limit={limit}", inbox_path(region))
 }
 
 /// Says that the file is stored, to the request with this `nonce`.

@@ -47,7 +47,24 @@ impl Files {
         self.0.as_deref().ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "no_file_store", cause))
     }
 
-    /// The same for a tablet, whose files go behind other tablets' captures too.
+    /// The same for a write, which must never be confirmed into a place that other nodes don't have.
+    async fn checked(&self, cloud: &Cloud) -> Answer<&FileStore> {
+        let store = self.store()?;
+        if store.is_the_clouds(&cloud.context).await.map_err(store_failed)? {
+            return Ok(store);
+        }
+        let cause = "this node's --files is not the cloud's store of files: correct it, or mount its volume";
+        tracing::warn!("{cause}");
+        Err(ApiError::new(StatusCode::CONFLICT, "other_file_store", cause))
+    }
+
+    /// The same for any other call, which trusts the last check.
+    async fn known(&self, cloud: &Cloud) -> Answer<&FileStore> {
+        let store = self.store()?;
+        if store.was_the_clouds() { Ok(store) } else { Box::pin(self.checked(cloud)).await }
+    }
+
+    /// The store for a tablet, whose files go behind other tablets' captures too.
     fn store_if_idle(&self, cloud: &Cloud) -> Answer<&FileStore> {
         let store = self.store()?;
         if cloud.is_busy() { Err(too_busy()) } else { Ok(store) }
@@ -70,6 +87,7 @@ pub(super) async fn put(
     body: Body,
 ) -> Answer<Json<StoredFile>> {
     let (store, bytes) = (files.store()?, read_body(body, MAX_FILE_BYTES).await?);
+    files.checked(&cloud).await?;
     match cloud.existing_region(access.control(), &region).await {
         // A tablet may be enrolled before its region has a record.
         Err(Error::NotFound(_)) if access.control().is_given_to_a_tablet(&region) => {}
@@ -82,12 +100,13 @@ pub(super) async fn put(
 
 /// Like the calls below, it works for a region that has been deleted, whose files stay.
 pub(super) async fn get(
+    State(cloud): Shared,
     Extension(files): Extension<Files>,
     Extension(room): Extension<ReplyRoom>,
     RegionName(region): RegionName,
     path: Path<(String, String)>,
 ) -> Answer<Response> {
-    let (store, name) = (files.store()?, name_in(path)?);
+    let (store, name) = (files.known(&cloud).await?, name_in(path)?);
     // Only the office's own files are large, so this is the most that the read will hold.
     let shared_bytes = store.size(Shelf::Shared, &region, name).await?.unwrap_or(0);
     let _room = room.take((shared_bytes as usize).max(MAX_TABLET_FILE_BYTES))?;
@@ -105,19 +124,21 @@ pub(super) struct PageQuery {
 }
 
 pub(super) async fn list(
+    State(cloud): Shared,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     Query(PageQuery { after, limit }): Query<PageQuery>,
 ) -> Answer<Json<FilePage>> {
-    Ok(Json(files.store()?.page(&region, after, page_size(limit)?).await?))
+    Ok(Json(files.known(&cloud).await?.page(&region, after, page_size(limit)?).await?))
 }
 
 pub(super) async fn share(
+    State(cloud): Shared,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     Json(ShareFiles { mut names }): Json<ShareFiles>,
 ) -> Answer<Json<SharedFiles>> {
-    let (store, mut seen) = (files.store()?, BTreeSet::new());
+    let (store, mut seen) = (files.known(&cloud).await?, BTreeSet::new());
     names.retain(|&name| seen.insert(name));
     let outcomes = stream::iter(names.clone()).map(|name| store.share(&region, name));
     let outcomes: Vec<bool> = outcomes.buffered(FILES_AT_ONCE).try_collect().await?;
@@ -129,6 +150,7 @@ pub(super) async fn share(
 }
 
 pub(super) async fn delete(
+    State(cloud): Shared,
     Extension(access): Extension<Access>,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
@@ -137,7 +159,7 @@ pub(super) async fn delete(
     if asked.names.is_empty() == asked.before.is_none() {
         return Err(ApiError::invalid("give either some `names` or a time `before`"));
     }
-    let deleted = files.store()?.delete(&region, &asked).await?;
+    let deleted = files.known(&cloud).await?.delete(&region, &asked).await?;
     if !asked.dry_run {
         tracing::info!(region, deleted, by = access.account(), "deleted files");
     }
@@ -191,8 +213,8 @@ pub(super) async fn welcome(
     if !store.uploads.has_room_for(&access.account(), &region) {
         return Err(too_busy());
     }
-    // So that an outage of the store costs no tablet a whole file.
-    store.size(Shelf::Inbox, &region, FileName::of(&[])).await.map_err(store_failed)?;
+    // It also finds an outage of the store, before that costs the tablet a whole file.
+    files.checked(&cloud).await?;
     Ok(answer(&asked, |_| Body::empty()))
 }
 
@@ -201,12 +223,20 @@ fn store_failed(error: Error) -> ApiError {
     ApiError::unavailable("the store of files failed: see the node's log").retry_after(2)
 }
 
+#[derive(Deserialize)]
+pub(super) struct UploadQuery {
+    #[serde(default)]
+    hold: bool,
+}
+
+#[expect(clippy::too_many_arguments, reason = "they are extractors")]
 pub(super) async fn upload(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     path: Path<(String, String)>,
+    Query(UploadQuery { hold }): Query<UploadQuery>,
     asked: HeaderMap,
     body: Body,
 ) -> Answer<Response> {
@@ -223,10 +253,15 @@ pub(super) async fn upload(
     }
     let mode = match cloud.existing_region(access.control(), &region).await {
         // Its first capture would make it so.
-        Err(Error::NotFound(_)) => access.control().default_captures.unwrap_or_default(),
+        Err(Error::NotFound(_)) if access.enrolment().reads(&region) => {
+            access.control().default_captures.unwrap_or_default()
+        }
+        // It may have been deleted, and have held its captures.
+        Err(Error::NotFound(_)) => CaptureMode::Hold,
         found => found?.state.mode,
     };
-    let shelf = if mode == CaptureMode::Share { Shelf::Shared } else { Shelf::Inbox };
+    let shelf = if mode == CaptureMode::Share && !hold { Shelf::Shared } else { Shelf::Inbox };
+    files.checked(&cloud).await?;
     store.put(shelf, &region, name, bytes).await.map_err(store_failed)?;
     Ok(answer(&asked, |nonce| confirmation(name, nonce).0.to_vec().into()))
 }
@@ -248,6 +283,7 @@ pub(super) async fn piece(
 ) -> Answer<Response> {
     let (store, name) = (files.store_if_idle(&cloud)?, name_in(path)?);
     check_reads(&cloud, &access, &region).await?;
+    files.known(&cloud).await?;
     let (device, limit) = (&access.device, limit.min(PIECE_BYTES));
     if !store.downloads.budget.has_room_for(device, &region) {
         return Err(too_busy());

@@ -47,6 +47,7 @@ const CONTENTS: &[(&str, Kind)] = &[
     ("gone-back", Kind::Local),
     ("probes", Kind::Local),
     ("identity", Kind::Local),
+    ("files-identity", Kind::Local),
     ("salt", Kind::Local),
 ];
 

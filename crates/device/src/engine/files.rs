@@ -27,7 +27,8 @@ impl Engine {
     pub fn put_file(&self, bytes: &[u8]) -> Result<String> {
         self.check_has_cloud()?;
         let region = self.core.regions.load().all[0].name.clone();
-        Ok(self.core.files.put(bytes, region)?.to_string())
+        let held_through = self.core.may_be_held_through(&region);
+        Ok(self.core.files.put(bytes, region, held_through)?.to_string())
     }
 
     /// See [`crate::Device::file`].
@@ -70,6 +71,13 @@ impl Engine {
 }
 
 impl Core {
+    /// The last of a region's captures that it may have held, which is `u64::MAX` while it holds them.
+    fn may_be_held_through(&self, region: &str) -> u64 {
+        let table = self.context.table.lock();
+        let home = table.homes().find(|(name, _)| &***name == region);
+        home.and_then(|(_, home)| home.facts.may_be_held_through).unwrap_or(0)
+    }
+
     fn is_wiped(&self) -> bool {
         matches!(self.saved.lock().access, Access::Wiping | Access::Wiped)
     }
@@ -82,6 +90,10 @@ impl FileFolder for Core {
 
     fn has_been_in_step(&self, region: &str) -> bool {
         self.files.regions_in_step.lock().contains(region)
+    }
+
+    fn may_be_held(&self, (_, region, held_through): &Outgoing) -> bool {
+        *held_through == u64::MAX || *held_through != self.may_be_held_through(region)
     }
 
     fn read_outgoing(&self, file: &Outgoing) -> Result<Option<Vec<u8>>, LocalError> {

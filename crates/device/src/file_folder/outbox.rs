@@ -16,13 +16,20 @@ use crate::{Error, Result};
 const DRAFT: &str = "draft";
 
 /// Windows would drop a dot that ends a region's name, so that doesn't come last.
-fn entry_of((name, region): &Outgoing) -> String {
-    format!("{name}.{region}.out")
+fn entry_of((name, region, held_through): &Outgoing) -> String {
+    match *held_through {
+        u64::MAX => format!("{name}.{region}.out"),
+        number => format!("{name}-{number}.{region}.out"),
+    }
 }
 
 fn parse_entry(entry: &str) -> Option<Outgoing> {
     let (name, region) = entry.strip_suffix(".out")?.split_once('.')?;
-    check_name(region).ok().and(Some((name.parse().ok()?, region.into())))
+    let (name, held_through) = match name.split_once('-') {
+        Some((name, number)) => (name, number.parse().ok()?),
+        None => (name, u64::MAX),
+    };
+    check_name(region).ok().and(Some((name.parse().ok()?, region.into(), held_through)))
 }
 
 fn describe_damage(path: &Path) -> String {
@@ -43,15 +50,19 @@ impl Files {
     }
 
     /// Saves a file for `region`, durably.
-    pub fn put(&self, bytes: &[u8], region: Arc<str>) -> Result<FileName> {
+    pub fn put(&self, bytes: &[u8], region: Arc<str>, held_through: u64) -> Result<FileName> {
         if bytes.len() > MAX_TABLET_FILE_BYTES {
             return Err(Error::Invalid(format!(
                 "the file has {} bytes, but a tablet's may have {MAX_TABLET_FILE_BYTES} at most",
                 bytes.len()
             )));
         }
-        let (file, folder) = ((FileName::of(bytes), region), self.root.join(OUT));
+        let (name, folder) = (FileName::of(bytes), self.root.join(OUT));
         let (_changing, draft) = (self.outbox.lock(), folder.join(DRAFT));
+        // A second save replaces the first, which still says whether the file may be shared.
+        let next = self.queues.outgoing.lock().keys((name, region.clone(), 0)..).next().cloned();
+        let earlier = next.filter(|file| file.0 == name && file.1 == region);
+        let file = earlier.unwrap_or((name, region, held_through));
         if_found(self.disk.remove_file(&draft))?;
         self.make_room(bytes.len() as u64, None)?;
         self.make_folder(OUT)?;
@@ -73,7 +84,7 @@ impl Files {
     /// An outgoing file with this name, for whichever region.
     pub(super) fn outgoing_named(&self, name: FileName) -> Option<Outgoing> {
         let queue = self.queues.outgoing.lock();
-        queue.keys((name, Arc::default())..).next().filter(|file| file.0 == name).cloned()
+        queue.keys((name, Arc::default(), 0)..).next().filter(|file| file.0 == name).cloned()
     }
 
     /// Its bytes, unless it is missing or damaged.
@@ -119,7 +130,7 @@ impl Files {
 pub fn verify(disk: &dyn Disk, dir: &Path) -> Result<Vec<String>> {
     let (folder, mut faults) = (dir.join(FILES).join(OUT), Vec::new());
     for entry in if_found(disk.list(&folder))?.unwrap_or_default() {
-        let Some((name, _)) = parse_entry(&entry) else { continue };
+        let Some((name, ..)) = parse_entry(&entry) else { continue };
         if matches!(read(disk, &folder.join(&entry), name)?, Reading::Damaged) {
             faults.push(describe_damage(&folder.join(entry)));
         }

@@ -33,9 +33,12 @@ use crate::{
 const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(50);
 /// How often files that wait look whether the link is free. That may take days.
 const WAIT_INTERVAL: Duration = Duration::from_millis(500);
+/// More waiting writes than this end an upload. Fewer pass beside it, which costs them next to nothing.
+const FEW_WRITES: u64 = 32;
 
-/// A file that the cloud has yet to confirm, and the region that was the device's first when it was saved.
-pub type Outgoing = (FileName, Arc<str>);
+/// A file that the cloud has yet to confirm, the region that was the device's first when it was saved,
+/// and the last of that region's captures that may have been held by then.
+pub type Outgoing = (FileName, Arc<str>, u64);
 
 /// The files that wait. The device adds and removes them, and the sync chooses their order.
 #[derive(Debug, Default)]
@@ -68,6 +71,9 @@ pub trait FileFolder: Tablet {
 
     /// Whether a region has been in step since the device was opened. Quick.
     fn has_been_in_step(&self, region: &str) -> bool;
+
+    /// Whether its region has held captures at any time since a file was saved, as far as the device has heard.
+    fn may_be_held(&self, file: &Outgoing) -> bool;
 
     /// Reads a file, and checks it. One that is no longer there leaves the queue.
     fn read_outgoing(&self, file: &Outgoing) -> Result<Option<Vec<u8>>, LocalError>;
@@ -113,6 +119,9 @@ pub struct FileSyncer<T: FileFolder> {
     transport: Arc<Paced>,
     /// Held for one attempt to send. It says whether the last was confirmed.
     sending: tokio::sync::Mutex<bool>,
+    /// How many writes may pass beside an upload. It doubles with each that is given up, until one is
+    /// confirmed, so that no steady rate of captures can waste more than a few.
+    tolerated_writes: Mutex<u64>,
     /// Held for one attempt to fetch. It names the region that the last piece came from.
     fetching: tokio::sync::Mutex<Option<Arc<str>>>,
     /// What is going wrong in each [`Direction`].
@@ -158,6 +167,7 @@ impl<T: FileFolder> FileSyncer<T> {
             link: Link::new(transport.clone(), urls, token, String::new(), stall_timeout),
             transport,
             sending: Default::default(),
+            tolerated_writes: FEW_WRITES.into(),
             fetching: Default::default(),
             errors: Mutex::default(),
             obstacle: Mutex::default(),
@@ -267,8 +277,22 @@ impl<T: FileFolder> FileSyncer<T> {
                 || region.version().is_none_or(|version| Some(version) < goal)
                 || syncer.has_download_error(region)
         };
-        !syncer.sendable(tablet.streams(), &Goal::default()).is_empty()
-            || tablet.regions().assigned().iter().any(is_behind)
+        self.waiting_writes() > 0 || tablet.regions().assigned().iter().any(is_behind)
+    }
+
+    fn waiting_writes(&self) -> u64 {
+        let streams = self.syncer.sendable(self.syncer.tablet.streams(), &Goal::default());
+        streams.iter().flat_map(|stream| stream.unsent.ranges()).map(|it| it.end - it.start).sum()
+    }
+
+    /// An upload can't resume, and versions come the other way, so only a backlog of writes ends it.
+    fn must_end_upload(&self) -> bool {
+        let (waiting, mut tolerated) = (self.waiting_writes(), self.tolerated_writes.lock());
+        let must_end = waiting > *tolerated && !self.transport.is_finishing();
+        if must_end {
+            *tolerated *= 2;
+        }
+        must_end
     }
 
     /// Runs a transfer, and drops it as soon as something else needs the link.
@@ -277,11 +301,14 @@ impl<T: FileFolder> FileSyncer<T> {
         direction: Direction,
         transfer: impl Future<Output = V>,
     ) -> Option<V> {
-        let mut may_finish = false;
         let is_needed = async {
-            while may_finish || !self.must_give_way() {
+            let mut must_end = self.must_give_way();
+            while !must_end {
                 sleep(GIVE_WAY_INTERVAL).await;
-                may_finish = matches!(direction, Direction::Send) && self.transport.is_finishing();
+                must_end = match direction {
+                    Direction::Send => self.must_end_upload(),
+                    Direction::Fetch => self.must_give_way(),
+                };
             }
         };
         tokio::select! { biased; () = is_needed => None, outcome = transfer => Some(outcome) }

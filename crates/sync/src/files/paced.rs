@@ -51,13 +51,13 @@ impl Paced {
         &self,
         request: Request<Bytes>,
         last: usize,
+        speed: f64,
     ) -> io::Result<Response<Body>> {
         let (mut head, body) = request.into_parts();
         head.headers.insert(header::CONTENT_LENGTH, body.len().into());
         // A piece at the very start of an upload would get a length in front, as frames need.
         let (upload, end) = (Bytes::from([&[0], &body[..]].concat()), body.len());
-        let (began, speed, handed_over) =
-            (Instant::now(), *self.speed.lock(), self.handed_over.clone());
+        let (began, handed_over) = (Instant::now(), self.handed_over.clone());
         let step = (speed * PIECE_TIME.as_secs_f64()) as usize;
         let ranges = (0..last).step_by(step).map(move |start| start..last.min(start + step));
         let pieces = stream::iter(ranges.chain(std::iter::once(last..end))).then(move |range| {
@@ -87,7 +87,7 @@ fn next_speed(
     let per_second = |bytes, time: Duration| bytes as f64 / time.as_secs_f64().max(0.001);
     let proved = per_second(bytes, time).max(per_second(last_bytes, lag));
     // The cloud may have been the slow one.
-    proved.max(if lag < LATE { speed } else { speed / 2.0 }).max(LEAST_SPEED)
+    proved.max(if lag < LATE { speed } else { FIRST_SPEED.min(speed / 2.0) }).max(LEAST_SPEED)
 }
 
 #[async_trait::async_trait]
@@ -97,16 +97,18 @@ impl Transport for Paced {
         if bytes == 0 {
             return self.transport.send(request).await;
         }
-        let last_bytes = bytes.min((*self.speed.lock() * LAST_PIECE_TIME.as_secs_f64()) as usize);
+        // Only a confirmation shows that the link is still as fast.
+        let speed = *self.speed.lock();
+        *self.speed.lock() = speed.min(FIRST_SPEED);
+        let last_bytes = bytes.min((speed * LAST_PIECE_TIME.as_secs_f64()) as usize);
         *self.handed_over.lock() = (last_bytes == bytes).then_some(began);
         let reply = match last_bytes == bytes {
             true => self.transport.send(request).await,
-            false => self.send_in_pieces(request, bytes - last_bytes).await,
+            false => self.send_in_pieces(request, bytes - last_bytes, speed).await,
         };
         let lag = self.handed_over.lock().as_ref().map(Instant::elapsed);
         if let Some(lag) = lag.filter(|_| reply.as_ref().is_ok_and(|it| it.status().is_success())) {
-            let mut speed = self.speed.lock();
-            *speed = next_speed(*speed, (bytes, began.elapsed()), (last_bytes, lag));
+            *self.speed.lock() = next_speed(speed, (bytes, began.elapsed()), (last_bytes, lag));
         }
         reply
     }

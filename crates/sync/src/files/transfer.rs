@@ -8,7 +8,7 @@ use cellsync_protocol::files::{
     FileName, PIECE_BYTES, PieceHead, confirmation, inbox_path, piece_path, upload_path,
 };
 
-use super::{Arrival, Direction, FileFolder, FileSyncer, Obstacle, Outgoing, Turn};
+use super::{Arrival, Direction, FEW_WRITES, FileFolder, FileSyncer, Obstacle, Outgoing, Turn};
 use crate::Region;
 use crate::budget::Budget;
 use crate::failure::{Attempt, Failure};
@@ -53,13 +53,14 @@ impl<T: FileFolder> FileSyncer<T> {
         match self.while_link_is_free(Direction::Send, sent).await {
             None => return Ok(Turn::GaveWay),
             Some(Err(Failure::Forbidden(cause))) => {
-                let (name, region) = &file;
+                let (name, region, _) = &file;
                 let cause = format!("the file {name} of {region} stays on the device: {cause}");
                 return set_aside(Obstacle::Forbidden(cause));
             }
             Some(outcome) => outcome?,
         }
         *is_welcome = true;
+        *self.tolerated_writes.lock() = FEW_WRITES;
         self.offload(move |folder| folder.confirm_file(&file)).await?;
         self.report(Direction::Send, None);
         Ok(Turn::Done)
@@ -69,7 +70,7 @@ impl<T: FileFolder> FileSyncer<T> {
     /// since a refusal would come only after the whole file, or as a cut.
     async fn send(
         &self,
-        (name, region): &Outgoing,
+        file @ (name, region, _): &Outgoing,
         bytes: Vec<u8>,
         is_welcome: bool,
         budget: &Budget,
@@ -87,7 +88,9 @@ impl<T: FileFolder> FileSyncer<T> {
         let sending_time = Duration::from_secs_f64(bytes.len() as f64 / LEAST_BYTES_PER_SECOND);
         let (purpose, nonce) = (Purpose::Upload { sending_time }, self.nonce());
         let expected = confirmation(*name, nonce.as_bytes());
-        let request = Request::post(purpose, upload_path(region, *name), bytes, budget);
+        let asked = file.clone();
+        let hold = self.offload(move |folder| folder.may_be_held(&asked)).await;
+        let request = Request::post(purpose, upload_path(region, *name, hold), bytes, budget);
         let check = |reply: &[u8]| (reply == expected.0).then_some(()).ok_or(STALE);
         self.link.ask(Request { nonce: Some(nonce), ..request }, check).await.map_err(|failure| {
             match failure {

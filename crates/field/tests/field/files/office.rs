@@ -168,3 +168,67 @@ async fn pages_name_each_file_once_and_deletes_go_by_name_or_by_age() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_photo_of_a_held_capture_stays_held_through_a_lossy_restore() {
+    for knew_the_mode in [true, false] {
+        let (mut site, store) = site_with_files("share").await;
+        let (tablet, other) = (site.tablet().await, site.other_tablet("u", &["r"]).await);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        site.call("PUT", "regions/r", json!({"captures": "hold"})).await;
+        if knew_the_mode {
+            tablet.sync().await;
+        }
+        let held = tablet.engine.put_file(b"a fault").unwrap();
+        tablet.add([100]);
+        tablet.sync().await;
+        site.go_back_to(backup).await;
+        site.keep_files_in(store, true);
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
+        tablet.sync().await;
+        let tablet = tablet.restart(|_, _| {});
+        let shared = tablet.engine.put_file(b"saved since").unwrap();
+        tablet.sync_files().await;
+        assert!(site.file("r", &held).await.is_some());
+        assert_eq!(other.fetch(&held).await, None);
+        assert!(other.fetch(&shared).await.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_photo_of_a_deleted_region_is_held() {
+    let (site, store) = site_with_files("hold").await;
+    site.call("PUT", "collection", json!({"captures": "share"})).await;
+    site.insert("s", 50..60).await;
+    let tablet = site.tablet().await;
+    let name = tablet.engine.put_file(b"a fault").unwrap();
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    site.call("DELETE", "regions/r", Value::Null).await;
+    tablet.sync_files().await;
+    assert!(store.head(&format!("inbox/r/{name}").into()).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_another_store_of_files_confirms_none() {
+    for is_unmounted in [false, true] {
+        let (site, store) = site_with_files("share").await;
+        let manual = site.put_file("r", b"a manual").await;
+        let contents = Arc::new(store.fork());
+        match is_unmounted {
+            true => store.delete(&"identity".into()).await.unwrap(),
+            false => site.keep_files_in(Arc::new(InMemory::new()), true),
+        }
+        let tablet = site.tablet().await;
+        let name = tablet.engine.put_file(b"a fault").unwrap();
+        let error = tablet.try_sync_files(MINUTE).await.unwrap_err();
+        assert!(error.to_string().contains("--files"), "{error}");
+        assert_eq!(site.ask_as(ADMIN_KEY, "POST /v1/regions/r/files", "x").await.0, 409);
+        let read = format!("GET /v1/regions/r/files/{manual}");
+        assert_eq!(site.ask_as(ADMIN_KEY, &read, "").await.0, 409);
+
+        site.keep_files_in(contents, true);
+        tablet.sync_files().await;
+        assert!(site.file("r", &name).await.is_some());
+    }
+}

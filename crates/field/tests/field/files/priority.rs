@@ -120,3 +120,40 @@ async fn photos_get_through_between_the_captures_of_a_shift() {
         assert!(waiting.is_empty() || bytes > 58_000);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn steady_versions_and_captures_neither_starve_a_photo_nor_waste_the_link() {
+    for (mode, captures) in [("share", 0), ("share", 1), ("hold", 1), ("share", 50)] {
+        let (site, _) = site_with_files(mode).await;
+        let tablet = laden(&site, 0).await;
+        let _running = tablet.run_with_files();
+        tablet.engine.put_file(&photo(1, 200_000)).unwrap();
+        for turn in 0..10 {
+            sleep(3 * SECOND).await;
+            match captures {
+                0 => _ = site.insert("r", [100 + turn]).await,
+                _ => tablet.add(1000 + turn * captures..1000 + (turn + 1) * captures),
+            }
+        }
+        assert_eq!(tablet.engine.status().pending_files, 0, "{mode}, {captures}");
+        assert!(tablet.link.uplink_bytes.load(Relaxed) < 400_000, "{mode}, {captures}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_was_fast_is_handed_a_whole_photo_only_once() {
+    let (site, _) = site_with_files("share").await;
+    let tablet = site.tablet().await;
+    (0..4).for_each(|seed| _ = tablet.engine.put_file(&photo(seed, 256 << 10)).unwrap());
+    tablet.sync_files().await;
+    tablet.link.throttle();
+    let (_running, earlier) = (tablet.run_with_files(), tablet.link.body_bytes.load(Relaxed));
+    tablet.engine.put_file(&photo(4, 256 << 10)).unwrap();
+    for turn in 0..4 {
+        sleep(3 * SECOND).await;
+        tablet.add(1000 + turn * 300..1300 + turn * 300);
+        time_until(|| tablet.engine.status().pending == 0).await;
+    }
+    let handed_over = tablet.link.body_bytes.load(Relaxed) - earlier;
+    assert!(handed_over < 3 * (256 << 10), "{handed_over}");
+}

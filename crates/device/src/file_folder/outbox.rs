@@ -18,7 +18,7 @@ const DRAFT: &str = "draft";
 /// Windows would drop a dot that ends a region's name, so that doesn't come last.
 fn entry_of((name, region, held_through): &Outgoing) -> String {
     match *held_through {
-        u64::MAX => format!("{name}.{region}.out"),
+        0 => format!("{name}.{region}.out"),
         number => format!("{name}-{number}.{region}.out"),
     }
 }
@@ -27,7 +27,7 @@ fn parse_entry(entry: &str) -> Option<Outgoing> {
     let (name, region) = entry.strip_suffix(".out")?.split_once('.')?;
     let (name, held_through) = match name.split_once('-') {
         Some((name, number)) => (name, number.parse().ok()?),
-        None => (name, u64::MAX),
+        None => (name, 0),
     };
     check_name(region).ok().and(Some((name.parse().ok()?, region.into(), held_through)))
 }

@@ -270,6 +270,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Lets the region's tablets read files that one of them has sent
+      security: [{key: [reviewer]}]
       requestBody:
         content:
           application/json:

@@ -54,14 +54,22 @@ impl Files {
                 self.uses.lock().note(name);
                 return Ok(Some(bytes));
             }
-            Reading::Damaged if remove(&*self.disk, &path).is_ok() && !self.context.is_plain => {
-                // The app can ask again, and a read waits for no sync.
-                _ = self.disk.create_dir_all(&self.root.join(WANTED));
-                _ = self.enqueue(&[name]);
-            }
-            Reading::Damaged | Reading::Missing => {}
+            Reading::Damaged if self.context.is_plain => _ = remove(&*self.disk, &path),
+            // If that fails, the next read finds the same damage.
+            Reading::Damaged => _ = self.want_in_place_of_damaged(name),
+            Reading::Missing => {}
         }
         Ok(None)
+    }
+
+    /// The cached file is the only record that its name was wanted, so it goes last.
+    fn want_in_place_of_damaged(&self, name: FileName) -> Result<()> {
+        self.make_folder(WANTED)?;
+        self.create_parts(&[name])?;
+        self.disk.sync_dir(&self.root.join(WANTED))?;
+        let removed = remove(&*self.disk, &self.path(CACHE, name));
+        self.enqueue(&[name])?;
+        Ok(removed?)
     }
 
     pub(super) fn load_wanted(&self) -> Result<()> {
@@ -86,6 +94,7 @@ impl Files {
             self.make_room(0, None)?;
             self.make_folder(WANTED)?;
         }
+        self.create_parts(&lacking)?;
         self.enqueue(&lacking)?;
         // An earlier call for the same names may have failed before its sync.
         if !lacking.is_empty() {
@@ -94,13 +103,17 @@ impl Files {
         Ok(())
     }
 
-    fn enqueue(&self, names: &[FileName]) -> Result<()> {
+    fn create_parts(&self, names: &[FileName]) -> Result<()> {
         for &name in names {
             match self.disk.create(&self.path(WANTED, name)) {
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error.into()),
                 _ => {}
             }
         }
+        Ok(())
+    }
+
+    fn enqueue(&self, names: &[FileName]) -> Result<()> {
         let mut queue = self.queues.wanted.lock();
         names.iter().rev().for_each(|&name| queue.push_front(name));
         let excess = queue.count().saturating_sub(MAX_WANTED_FILES);

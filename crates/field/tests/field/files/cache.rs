@@ -114,6 +114,30 @@ async fn a_damaged_file_is_never_returned_and_is_fetched_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_fault_as_a_damaged_file_is_dropped_leaves_it_wanted() {
+    let (site, _) = site_with_files("hold").await;
+    let (damaged, manual) = (site.tablet().await, photo(1, 3500));
+    let name = site.put_file("r", &manual).await;
+    damaged.fetch(&name).await.unwrap();
+    damaged.disk.flip_bit(&cached(&name), 9).unwrap();
+    for fault in [Fault::Kill, Fault::PowerLoss, Fault::Error, Fault::SyncError] {
+        for after in 0..10 {
+            let mut tablet = damaged.copy(after);
+            tablet.disk.inject(after, fault);
+            assert!(!matches!(tablet.engine.file(&name), Ok(Some(_))));
+            if tablet.disk.is_halted() || tablet.disk.counters().faults == 0 {
+                tablet = tablet.restart(|disk, _| disk.lose_power());
+            }
+            // A file that is still in the cache is wanted again by the next read.
+            assert_eq!(tablet.engine.file(&name).unwrap(), None);
+            tablet.sync_files().await;
+            let is_there = tablet.engine.file(&name).unwrap().as_ref() == Some(&manual);
+            assert!(is_there, "{fault:?} after {after}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_cache_keeps_to_its_limit_and_to_the_files_that_were_used_last() {
     let (site, _) = site_with_files("hold").await;
     let tablet = site.tablet().await.restart(|_, options| options.file_cache_bytes = 100 << 10);

@@ -1,6 +1,7 @@
 //! A write that a restore has lost counts, when it is sent again, as it did at first.
 
 use cellsync_protocol::{sealed_len, v2};
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 
 use super::*;
@@ -506,6 +507,44 @@ async fn a_whole_restore_carries_a_resend_over_with_the_backups_patch_that_follo
             site.restore_after(lost.clone()).await;
             tablet.sync().await;
             assert_eq!(own(&tablet), set([300]), "the patch is undone: {is_written}");
+        }
+    }
+}
+
+/// How many slots the log of `r` has had.
+async fn slots(site: &Site) -> u64 {
+    let kept = site.store.list_with_delimiter(Some(&"regions/r/slots".into())).await.unwrap();
+    kept.objects.iter().map(|it| it.location.filename().unwrap().parse().unwrap()).max().unwrap()
+}
+
+/// A slot waits for the store, so one for each open would take minutes.
+#[tokio::test(start_paused = true)]
+async fn the_writes_of_hundreds_of_opens_share_slots_at_first_and_after_a_lossy_restore() {
+    for captures in ["hold", "share"] {
+        let mut site = Site::new(captures).await;
+        let mut tablet = site.tablet().await;
+        tablet.add([99]);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        for number in 100..360 {
+            tablet = tablet.restart(|_, _| {});
+            tablet.add([number]);
+            if number % 5 > 0 {
+                tablet.engine.delete(&[format!("t/{number}")]).unwrap();
+            }
+        }
+        let kept = set((100..360).step_by(5).chain([99]));
+        for backup in [None, Some(backup)] {
+            if let Some(backup) = backup {
+                site.go_back_to(backup).await;
+                accept_loss(&site).await;
+            }
+            let before = slots(&site).await;
+            assert_eq!(tablet.sync().await.pending, 0);
+            let taken = slots(&site).await - before;
+            assert!((1..=26).contains(&taken), "{captures}: {taken} slots");
+            assert!(set(site.feed("r").await).is_superset(&kept));
+            assert_eq!(&tablet.found() & &set(99..360), kept);
         }
     }
 }

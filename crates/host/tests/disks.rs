@@ -292,3 +292,19 @@ fn a_read_that_fails_a_few_times_is_not_salvaged_as_zeros() {
     file.salvage_at(0, &mut buffer).unwrap();
     assert!(buffer == [1; 10_000]);
 }
+
+#[test]
+fn a_synced_file_outlasts_an_earlier_move_of_its_name_to_another_folder() {
+    let (name, moved) = (Path::new("/from/file"), Path::new("/to/file"));
+    for seed in 0..20 {
+        let disk = MemoryDisk::new(seed);
+        disk.create_dir_all(Path::new("/from")).unwrap();
+        disk.create_dir_all(Path::new("/to")).unwrap();
+        disk.create(name).unwrap();
+        disk.rename(name, moved).unwrap();
+        disk.create(name).unwrap();
+        disk.sync_dir(Path::new("/from")).unwrap();
+        disk.lose_power();
+        assert!(disk.open(name).is_ok(), "{seed}");
+    }
+}

@@ -3,7 +3,7 @@
 use anyhow::{Error, Result, bail};
 
 /// Each seed, and a part of its message.
-const OPEN_SEEDS: &[(u64, &str)] = &[(142, "t0 fails to sync: the sync timed out")];
+const OPEN_SEEDS: &[(u64, &str)] = &[];
 
 /// A part of the message with which this seed must fail under the default mix of faults.
 pub fn expected_failure(seed: u64) -> Option<&'static str> {

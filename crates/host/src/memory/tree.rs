@@ -136,7 +136,16 @@ impl Tree {
 
     pub fn sync(&mut self, dir: &Path) {
         let dir = &*unix_path(dir);
-        for change in self.unsynced.extract_if(.., |change| change.folder == dir) {
+        for change in std::mem::take(&mut self.unsynced) {
+            if change.folder != dir {
+                self.unsynced.push(change);
+                continue;
+            }
+            // An earlier move to another folder can't take away the file that has its old name now.
+            let added = change.added.as_ref().map(|(path, _)| path);
+            for earlier in &mut self.unsynced {
+                earlier.removed.take_if(|path| Some(&*path) == added);
+            }
             change.apply(&mut self.durable);
         }
     }

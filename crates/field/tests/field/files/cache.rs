@@ -125,7 +125,9 @@ async fn a_fault_as_a_damaged_file_is_dropped_leaves_it_wanted() {
             let mut tablet = damaged.copy(after);
             tablet.disk.inject(after, fault);
             assert!(!matches!(tablet.engine.file(&name), Ok(Some(_))));
-            if tablet.disk.is_halted() || tablet.disk.counters().faults == 0 {
+            if tablet.disk.is_halted() {
+                tablet = tablet.restart(|_, _| {});
+            } else if tablet.disk.counters().faults == 0 {
                 tablet = tablet.restart(|disk, _| disk.lose_power());
             }
             // A file that is still in the cache is wanted again by the next read.

@@ -91,3 +91,14 @@ Seed 1314 fails as 1154 did, and `open_seeds.rs` names it. Its tablet has writte
 The sync had logged 584 slots when its 120 s ran out, and was still going on. The first sending had taken over 700.
 
 Later changes have moved that history from seed 1314 to seed 142, the only one of 0 to 299 that fails. Its tablet has 260 opens too, and its sync was still logging slots when its time ran out.
+
+**That was the simulator's doing, and no fault of resends.** It limits each open's uploads to between 1 and 2,048 bytes, so that a few writes make a stream. With the least, each write is an upload, and a stream's uploads are logged in turn.
+The same 260 opens take 17 slots on default settings, both at first and after a lossy restore. With uploads of 1 byte, the first sending takes 527.
+`the_writes_of_hundreds_of_opens_share_slots_at_first_and_after_a_lossy_restore` holds the default to that.
+
+About one seed in 2,000 has those opens, the shortest uploads and a restore, and then runs out of its 120 s. Which seed that is changes with the source.
+Neither the time nor the workload has been changed. A failure is of this kind if its trace has that scenario, and slots are still being logged when the sync times out.
+
+## Seeds 0 to 1,999, with files
+
+Three seeds failed with "never gets", as [a damaged file was no longer wanted](damaged-file-was-no-longer-wanted.md). That is fixed. Seed 838 failed as 142 had, and now both play differently.

@@ -102,3 +102,10 @@ Neither the time nor the workload has been changed. A failure is of this kind if
 ## Seeds 0 to 1,999, with files
 
 Three seeds failed with "never gets", as [a damaged file was no longer wanted](damaged-file-was-no-longer-wanted.md). That is fixed. Seed 838 failed as 142 had, and now both play differently.
+
+After that fix all of those pass. Two of seeds 2,000 to 3,099 fail, on d0123720. Neither has been traced to its cause, or has a direct test.
+
+| Seed | What is seen |
+| --- | --- |
+| 2836 | `POST restore` gets no reply from a healthy cloud. |
+| 3061 | A tablet's search finds a shared capture that it had deleted 21 s before. Mapped pages have just failed once, and its status says `complete: false`. It may be a wrong answer. |

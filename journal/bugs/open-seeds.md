@@ -107,5 +107,5 @@ After that fix all of those pass. Two of seeds 2,000 to 3,099 fail, on d0123720.
 
 | Seed | What is seen |
 | --- | --- |
-| 2836 | `POST restore` gets no reply from a healthy cloud. |
+| 2836 | After the nodes are killed during a restore, the next `POST restore` is still "waiting for another backup or restore" when the simulator gives up on its reply. |
 | 3061 | A tablet's search finds a shared capture that it had deleted 21 s before. Mapped pages have just failed once, and its status says `complete: false`. It may be a wrong answer. |

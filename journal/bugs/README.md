@@ -184,6 +184,7 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A slow poll put the next failover of downloads off](slow-poll-put-off-a-failover.md)
 - [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
 - [A stray file stopped every wipe, or every download](stray-files-stopped-a-wipe.md)
+- [A damaged file was no longer wanted after a power loss](damaged-file-was-no-longer-wanted.md)
 - [A sync returned with a readable add still pending](sync-left-a-returned-add.md)
 - [A table from another history was believed](table-of-another-history.md)
 - [Over TLS, a link that was often cut carried nothing](tls-on-a-brief-link.md)

@@ -116,6 +116,7 @@ Both builds had the release settings, and ran three times in turn. Each figure i
 | Random directions | 0.9875 → 0.9872 | 7.2 to 8.5 | 4.8 to 5.2 | 14.9, 15.6, 38.3 | 10.8, 11.1, 13.7 |
 
 The p99s show the machine's load as much as the search. An index of 20,000 texts on one core took as long as before, to within 7%.
+In [the model of the A55](../docs/arm-model.md), the p99 noisy query fell from 28.1 to 24.2 ms, and its unshared time from 5.9 to 2.3. Four other kinds gained 0 to 0.2 ms.
 
 ### What each change gained
 

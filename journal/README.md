@@ -168,3 +168,4 @@ the words and figures of their day. The [manual](../docs/README.md) describes th
 - [A store that only reads](a-store-that-only-reads.md)
 - [The first runs of 40,000 clients on one machine](forty-thousand-on-one-machine.md)
 - [The whole fleet across machines, and what its driver costs](the-fleet-across-machines.md)
+- [Where the fleet's time goes, at full size](where-the-fleets-time-goes.md)

@@ -16,6 +16,9 @@ use crate::bad_copy::BadCopy;
 use crate::spare::{SPARE_DIR, Spares};
 use crate::{Error, Result, Source};
 
+/// Is told how many bytes of an envelope are here, and of how many.
+type Watcher<'a> = dyn Fn(u64, u64) + Sync + 'a;
+
 /// The folder of one step's downloads.
 #[derive(Clone, Debug)]
 pub(crate) struct Staging {
@@ -86,12 +89,23 @@ impl Staging {
         resource: &Resource,
         name: Option<Digest>,
     ) -> Result<Bytes> {
+        self.fetch_watched(source, resource, name, &|_, _| {}).await
+    }
+
+    /// The same, while `watcher` is told how far it has got.
+    pub async fn fetch_watched(
+        &self,
+        source: &dyn Source,
+        resource: &Resource,
+        name: Option<Digest>,
+        watcher: &Watcher<'_>,
+    ) -> Result<Bytes> {
         let path = self.path(resource);
         loop {
             let file = open_or_replace(&*self.disk, &path)?;
             let resumed = file.size()? > 0;
             let cached = name.filter(|&name| !self.bad_copy.is(name));
-            match self.complete(&*file, source, resource, cached).await {
+            match self.complete(&*file, source, resource, cached, watcher).await {
                 // The cache's copy may be short.
                 Err(Error::Gone) if resumed && cached.is_some() => self.bad_copy.condemn(cached),
                 // A poll may have the cloud make the same pack again.
@@ -124,9 +138,10 @@ impl Staging {
         source: &dyn Source,
         resource: &Resource,
         name: Option<Digest>,
+        watcher: &Watcher<'_>,
     ) -> Result<Bytes> {
         let start = file.size()?;
-        let mut partial = Partial { file, size: start, whole_size: None };
+        let mut partial = Partial { file, size: start, whole_size: None, watcher };
         if !partial.is_whole()? {
             let (mut is_answered, mut has_gained) = (false, false);
             let empty_before = self.bad_copy.empty_replies(name);
@@ -208,6 +223,7 @@ struct Partial<'a> {
     file: &'a dyn File,
     size: u64,
     whole_size: Option<u64>,
+    watcher: &'a Watcher<'a>,
 }
 
 impl Partial<'_> {
@@ -226,7 +242,11 @@ impl Partial<'_> {
         }
         match self.whole_size {
             Some(whole_size) if self.size > whole_size => Err(WireError::Damaged.into()),
-            whole_size => Ok(whole_size == Some(self.size)),
+            Some(whole_size) => {
+                (self.watcher)(self.size, whole_size);
+                Ok(self.size == whole_size)
+            }
+            None => Ok(false),
         }
     }
 }

@@ -98,6 +98,7 @@ impl<T: Tablet> Syncer<T> {
         let (start, budget) = (self.traffic(), Budget::new(options.max_bytes));
         let session =
             Session { syncer: self, options, start, polls: self.link.polls(), budget, goal };
+        let _hurry = options.timeout.and_then(|time| self.link.hurry(time));
         let versions_before = self.versions();
         let outcome = tokio::select! {
             biased;

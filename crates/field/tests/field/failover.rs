@@ -213,3 +213,25 @@ async fn a_returning_tablet_asks_only_its_regions_writer_though_that_takes_secon
     // A few opens start at a random URL.
     assert!(direct >= 26, "{direct}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_sync_after_each_open_gets_past_its_regions_lost_writer() {
+    let site = Site::new("hold").await;
+    let hosts = ["a", "b", "c"];
+    let url = |host: &str| format!("https://{host}");
+    let writer = hosts.into_iter().max_by_key(|host| rank(&url(host), "r")).unwrap();
+    let mut tablet = site.tablet().await;
+    *tablet.link.silent.lock() = Some(writer.into());
+    for number in 100..108 {
+        tablet = tablet.restart(|_, options| options.cloud = hosts.map(url).into());
+        tablet.add([number]);
+        tablet.try_sync(4 * SECOND).await.unwrap();
+    }
+    // The loops' requests are under way by the time of this one, and it waits behind them.
+    tablet = tablet.restart(|_, _| {});
+    tablet.add([108]);
+    tablet.run_in_background();
+    sleep(SECOND / 10).await;
+    tablet.try_sync(4 * SECOND).await.unwrap();
+    assert_eq!(site.feed("r").await, Vec::from_iter(100..109));
+}

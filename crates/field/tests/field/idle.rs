@@ -81,10 +81,44 @@ async fn a_delete_arrives_within_fifteen_seconds_of_the_silent_loss_of_the_node_
             assert!(lost.elapsed() < 15 * SECOND, "{number}");
             sleep(SECOND / 20).await;
         }
-        // A tablet that has missed a first zero expects none until one has come.
+        // A tablet that has missed a first zero expects none until a poll has begun its reply in time.
         sleep(11 * SECOND).await;
         site.insert("r", [1000 + number]).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_arrives_as_soon_after_each_loss_though_the_region_is_too_busy_for_any_zero() {
+    let site = Site::new("hold").await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    for number in 0..3 {
+        for _ in 0..4 {
+            site.insert("r", [1000 + number]).await;
+            site.delete(&[&format!("r{}", 1000 + number)]).await;
+            sleep(3 * SECOND).await;
+        }
+        tablet.link.lose_connections();
+        site.delete(&[&format!("r{number}")]).await;
+        let lost = Instant::now();
+        while tablet.found().contains(&number) {
+            assert!(lost.elapsed() < 15 * SECOND, "{number}");
+            sleep(SECOND / 20).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bursts_of_changes_behind_a_proxy_that_buffers_cost_no_connections() {
+    let site = Site::new("hold").await;
+    let buffer = |tablet: &Tablet| *tablet.link.buffering_limit.lock() = Some(60 * MINUTE);
+    let tablet = online(&site, &["r"], buffer).await;
+    sleep(3 * MINUTE).await;
+    let before = tablet.link.reconnects.load(Relaxed);
+    for number in 0..60 {
+        site.insert("r", [1000 + number]).await;
+        sleep(SECOND * [3, 3, 20][number as usize % 3]).await;
+    }
+    assert_eq!(tablet.link.reconnects.load(Relaxed), before);
 }
 
 #[tokio::test(start_paused = true)]

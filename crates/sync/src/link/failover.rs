@@ -115,9 +115,7 @@ impl Link {
             copies.push(async move { (self.send(&to, request).await, to, due, earlier > 0) });
             let overdue = async {
                 is_oldest.cancelled().await;
-                if first_probe > Instant::now() {
-                    sleep_until(first_probe).await;
-                }
+                self.until_may_probe(first_probe).await;
                 let if_alive = match purpose {
                     Purpose::Upload { .. } if self.has_been_answered() => LEAST_ALLOWANCE_IF_ALIVE,
                     _ => Duration::ZERO,

@@ -12,6 +12,8 @@ use crate::reply::{Held, Reply};
 
 /// How late a zero may be. The first may have waited for a handshake.
 const LATE_ZERO: Duration = Duration::from_millis(2500);
+/// How long a path that has kept its zeros back is taken to go on doing so.
+const LACK_LASTS: Duration = Duration::from_secs(600);
 
 /// What a poll asks of the cloud, if that should wait for a change.
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +38,8 @@ impl Link {
             true => keep_alive + patience,
             false => keep_alive + LATE_ZERO,
         };
-        let reply = timeout(silence(self.gets_zeros.load(Relaxed)), self.send(url, request)).await;
+        let expects_zeros = self.gets_zeros.load(Relaxed);
+        let reply = timeout(silence(expects_zeros), self.send(url, request)).await;
         // A proxy that buffers and a node of 0.4.0 look like a lost node, but only once.
         let Ok(reply) = reply else {
             self.gets_zeros.store(false, Relaxed);
@@ -45,7 +48,15 @@ impl Link {
         let reply = reply?;
         let has_zeros =
             reply.headers().get(KEEP_ALIVE_HEADER) == Some(&keep_alive.as_secs().into());
-        self.gets_zeros.fetch_or(has_zeros && sent.elapsed() < silence(true), Relaxed);
+        let mut lacked = self.lacked_zeros.lock();
+        if sent.elapsed() < silence(true) {
+            // A busy region's polls end before their first zero, so the lack of one shows nothing.
+            lacked.take_if(|then| has_zeros || then.elapsed() > LACK_LASTS);
+            self.gets_zeros.fetch_or(lacked.is_none(), Relaxed);
+        } else if !expects_zeros {
+            *lacked = Some(Instant::now());
+            self.gets_zeros.store(false, Relaxed);
+        }
         let held = Held { until: sent + length, silence: silence(has_zeros) };
         Ok(Reply::new(reply, patience, Some(held)))
     }

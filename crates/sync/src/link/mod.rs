@@ -1,5 +1,6 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
+mod cold;
 mod failover;
 mod held;
 mod silence;
@@ -35,8 +36,6 @@ const STALL_FACTOR: u32 = 2;
 const MAX_PATIENCE: u32 = 4;
 /// A refusal this soon after word that the cloud is busy is taken to have come with that word.
 const SAME_REPLY: Duration = Duration::from_secs(1);
-/// A link is cold once nothing has arrived for this long, which no idle connection outlasts.
-const COLD_AFTER: Duration = Duration::from_secs(90);
 
 /// The way to the cloud.
 #[derive(Debug)]
@@ -65,6 +64,11 @@ pub struct Link {
     moves: AtomicU32,
     /// Whether a held poll's zeros are expected to arrive as often as it asks.
     gets_zeros: AtomicBool,
+    /// When a live node's reply last showed that they don't.
+    lacked_zeros: Mutex<Option<Instant>>,
+    /// How many [short syncs](cold::Hurry) are under way, and word of a new one.
+    hurries: AtomicU32,
+    hurried: Notify,
     /// When bytes of a reply last arrived.
     heard: Mutex<Option<Instant>>,
     sent_bytes: AtomicU64,
@@ -181,6 +185,9 @@ impl Link {
             moves: 0.into(),
             reconnects: 0.into(),
             gets_zeros: true.into(),
+            lacked_zeros: Mutex::default(),
+            hurries: 0.into(),
+            hurried: Notify::new(),
             heard: Mutex::default(),
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
@@ -204,12 +211,6 @@ impl Link {
     /// Until its first reply a link's speed and round trip are unknown, so deadlines are looser.
     pub fn has_been_answered(&self) -> bool {
         self.received_bytes.load(Relaxed) > 0
-    }
-
-    /// Whether the next request needs a handshake, from a cloud whose load is unknown. That is how a
-    /// whole fleet returns.
-    fn is_cold(&self) -> bool {
-        self.heard.lock().is_none_or(|heard| heard.elapsed() > COLD_AFTER)
     }
 
     pub fn logging_time(&self) -> Duration {

@@ -798,3 +798,6 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A tablet didn't open on an f2fs that had stopped](stopped-f2fs.md)
 - [Open: receipts wait for a store that only reads](open-receipts-wait-for-a-frozen-store.md)
 - [Open: a backup lacks the copies of floors](open-backup-lacks-copies-of-floors.md)
+- [A first download's progress counted only whole batches](progress-counted-whole-batches.md)
+- [Short syncs never got past their region's lost writer](short-syncs-waited-for-a-lost-writer.md)
+- [A busy region's tablet stopped expecting zeros after one loss](busy-region-stopped-expecting-zeros.md)

@@ -321,13 +321,17 @@ impl Download {
             if records >= most {
                 return Ok(false);
             }
+            // A batch takes over a minute on a slow link, so its records count as its bytes come.
+            let (before, len) = (self.arrived.load(Relaxed), batch.records as u64);
+            let count = |bytes, whole| self.arrived.store(before + len * bytes / whole, Relaxed);
             match source.envelopes(&batch.resource) {
                 Some(local) => envelopes.extend(local),
-                None => envelopes
-                    .push(self.staging.fetch_named(source, &batch.resource, batch.name).await?),
+                None => envelopes.push(
+                    self.staging.fetch_watched(source, &batch.resource, batch.name, &count).await?,
+                ),
             }
             records += batch.records;
-            self.arrived.fetch_add(batch.records as u64, Relaxed);
+            self.arrived.store(before + len, Relaxed);
             fetched.push(batch);
         }
         Ok(true)

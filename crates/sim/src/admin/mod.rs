@@ -30,6 +30,8 @@ use crate::payload::RandomFilter;
 use crate::world::{ADMIN_KEY, REGIONS, World};
 
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// A restore waits 10 s for a dead one's claim, and then up to 61 s for a calendar that is behind that one's.
+const RESTORE_WAITS: Duration = Duration::from_secs(71);
 /// The refusals of a repeat that don't give its first answer.
 const LEAVES_OPEN: [&str; 3] = ["may have taken effect", "took effect already", "refused before"];
 
@@ -76,6 +78,7 @@ impl Admin {
     async fn deliver(&self, sent: &Sent, is_repeat: bool) -> Reply<Bytes> {
         let Sent { method, path, body, id } = sent;
         let (world, mut failure) = (&self.0, None);
+        let patience = if path == "restore" { TIMEOUT + RESTORE_WAITS } else { TIMEOUT };
         for _ in 0..world.sim.range(1..4) {
             let request = Request::builder().method(&**method).uri(format!("/v1/{path}"));
             let request = request.header("authorization", format!("Bearer {ADMIN_KEY}"));
@@ -83,7 +86,7 @@ impl Admin {
             let url = world.sim.pick(&world.urls).expect("there is a node");
             let exchange =
                 world.network.exchange(url, request.expect("the request is well formed"));
-            let Ok(Ok(reply)) = tokio::time::timeout(TIMEOUT, exchange).await else {
+            let Ok(Ok(reply)) = tokio::time::timeout(patience, exchange).await else {
                 failure = Some(format!("{method} {path}: no reply"));
                 continue;
             };

@@ -103,9 +103,20 @@ Neither the time nor the workload has been changed. A failure is of this kind if
 
 Three seeds failed with "never gets", as [a damaged file was no longer wanted](damaged-file-was-no-longer-wanted.md). That is fixed. Seed 838 failed as 142 had, and now both play differently.
 
-After that fix all of those pass. Two of seeds 2,000 to 3,099 fail, on d0123720. Neither has been traced to its cause, or has a direct test.
+After that fix all of those pass. Two of seeds 2,000 to 3,099 failed, on d0123720.
 
-| Seed | What is seen |
-| --- | --- |
-| 2836 | After the nodes are killed during a restore, the next `POST restore` is still "waiting for another backup or restore" when the simulator gives up on its reply. |
-| 3061 | A tablet's search finds a shared capture that it had deleted 21 s before. Mapped pages have just failed once, and its status says `complete: false`. It may be a wrong answer. |
+**Seed 2836 was a fault of the check.** A restore on a node whose calendar was 62.5 s fast had raised the versions when the nodes were killed. The next restore took the claim over after 10 s, as it should.
+Its node's calendar was right, so it then waited to pass those versions, and answered 65 s after the call. The simulator gave each call 20 s, where the real client gives 120 s. It now adds a restore's two waits, of at most 10 s and 61 s, to that call alone.
+The first guess, that the claim was never taken, came from the last line of the log.
+
+**Seed 3061 still fails. It is [the known issue](../../README.md#known-issues) that wrong clocks can pick the earlier of two folders' writes.** A tablet's search finds a capture that it had deleted 21 s before.
+
+1. One node's calendar jumps 9.9 s ahead, and the tablet's 25 minutes back. [A slow calendar follows the later of the cloud's two clocks](../../docs/protocol.md#a-wrong-calendar), so an add at 22.0 s gets the time 32.1 s.
+2. The tablet comes back with a disk from before that add, and deletes its id at 26.3 s. That open is dated rightly, so the delete loses, and counts in `overruled_writes`.
+3. The first version that it then installs has the record.
+
+The first guess was the mapped pages that had just failed, but the record was shown while the index was undamaged. The seed passes with either jump left out, though it then plays differently.
+`an_old_disks_delete_wins_or_is_listed_after_a_slow_calendar_has_followed_a_fast_node` has the history with no damage. The delete wins under either wrong clock alone. Under both it loses, and the app and the back office are told.
+
+So the check asks for more than [the promise on the order of writes](../../docs/promises.md#what-the-cloud-adds): outside the races, the model knows nothing of calendars, and has a tablet's delete beat what its lost disk wrote. It has not been loosened.
+A better rule may exist. A region notes a time as [ahead](fast-time-that-had-come.md) only if it passes both of the cloud's clocks, and here the store's time alone would have shown it. That was not tried, as the store's time may lag.

@@ -69,6 +69,36 @@ async fn an_old_disks_correction_wins_though_its_calendar_jumps_before_it_and_be
     }
 }
 
+/// A slow calendar follows the later of the cloud's two clocks, as the store's time may lag.
+#[tokio::test(start_paused = true)]
+async fn an_old_disks_delete_wins_or_is_listed_after_a_slow_calendar_has_followed_a_fast_node() {
+    for (node_seconds, seconds) in [(10, 0), (0, -1500), (10, -1500)] {
+        let mut site = Site::new("share").await;
+        let tablet = site.tablet().await;
+        tablet.sync().await;
+        let old_disk = tablet.copy(1);
+        site.restart_node_under(Arc::new(Shifted(site.clock.clone(), node_seconds * 1000))).await;
+        let tablet = reopen(tablet, seconds, true);
+        tablet.add([100]);
+        tablet.sync().await;
+        drop(tablet);
+        site.restart_node().await;
+        advance(4 * SECOND).await;
+
+        let tablet = reopen(old_disk, seconds, true);
+        tablet.engine.delete(&["t/100"]).unwrap();
+        advance(MINUTE).await;
+        let overruled = tablet.sync().await.overruled_writes;
+        let has_lost = own(&tablet) == set([100]);
+        assert!(!has_lost || (node_seconds != 0 && seconds != 0), "{node_seconds}, {seconds}");
+        assert_eq!(overruled, u64::from(has_lost));
+        if has_lost {
+            assert_eq!(shown(&tablet), [("t/100".into(), true)], "the app isn't told");
+            assert_eq!(listed(&site, "r").await, ["t/100"], "the back office isn't told");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lost_tablet_that_never_synced_does_not_beat_its_replacement() {
     for hours in [0, 5, -5] {

@@ -103,7 +103,7 @@ Neither the time nor the workload has been changed. A failure is of this kind if
 
 Three seeds failed with "never gets", as [a damaged file was no longer wanted](damaged-file-was-no-longer-wanted.md). That is fixed. Seed 838 failed as 142 had, and now both play differently.
 
-After that fix all of those pass. Two of seeds 2,000 to 3,099 failed, on d0123720.
+After that fix all of those pass, also with the longer wait below. Two of seeds 2,000 to 3,099 failed, on d0123720.
 
 **Seed 2836 was a fault of the check.** A restore on a node whose calendar was 62.5 s fast had raised the versions when the nodes were killed. The next restore took the claim over after 10 s, as it should.
 Its node's calendar was right, so it then waited to pass those versions, and answered 65 s after the call. The simulator gave each call 20 s, where the real client gives 120 s. It now adds a restore's two waits, of at most 10 s and 61 s, to that call alone.

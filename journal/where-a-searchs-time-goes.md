@@ -164,3 +164,17 @@ Typed and held-out queries had a p99 under 2.5 ms in two runs of three, with no 
 - **A quarter of a typical search is on one thread,** in six steps of under 0.1 ms each. The caller also waits for a tenth of its time at the ends of shared jobs.
 - **A filter's column that finds no room among the copies** is hashed in every search. That is the likely cause of 0.35 ms more under the last filter that was tried.
 - **The one wait for the disk remains.** No layout under 1 GB holds the planes, the payloads and all the codes, and a hit's score and check need its whole code.
+
+## The whole job on an idle machine
+
+These are three shift changes of each commit on an idle EPYC VM, of generated vectors under the cap. They didn't run in turn, so small gaps may be the machine's. Every promise held, and each kind's recall was 0.99.
+
+| Commit | p50, ms | p99 | The slowest kind's p99 | p99 from when due |
+| --- | --- | --- | --- | --- |
+| 6d86aa37: planes, and a second bit | 3.3, 3.2, 3.1 | 5.9, 7.9, 6.1 | | 25, 62, 24 |
+| 6d865c54: outlines, larger leaves and the spread risk | 1.9, 1.6, 1.6 | 3.8, 3.3, 3.4 | 4.4, 3.7, 3.8 | 9.0, 7.3, 6.5 |
+| 919c0c93: and batches chosen on all cores | 1.6, 1.7, 1.6 | 3.1, 3.1, 3.1 | 3.4, 3.4, 3.5 | 7.0, 7.0, 7.3 |
+
+So the typical search takes 2.6 times the limit above, and the p99 4.5 times. Single searches of 27 to 43 ms are not explained.
+
+At 200 kbps, on real texts and a busy machine, the tablet caught up in 115 s, where its 2.52 MB take 101. It drained in 863 s, where its 21.18 MB take 847. Both phases are the link's, and were spent sending.

@@ -102,4 +102,37 @@ None of these is fixed, and the causes that say "probably" were not tested.
   The stall of 46.9 s is probably a wait for an appointment. Probes probably feed themselves: each costs a handshake, which makes a node late, which makes its own clients probe.
 - **Nothing moves work from a full node to one with room.** Regions go by their hash, and a slow node keeps its seated clients. Six nodes would be more even than 13.
 - **Clients that have caught up cost more, where I had expected less.** Between 150 and 170 s, probes rose from 400 to 2,200 a second, streamed uploads from 16,000 to 25,000 for the same bytes, and the nodes' cores from 16 to 19.
-  Connections stayed at 4,800 a second, though the links had only 630 cuts. Probably a poll or a fetch queues behind the client's own upload, and looks late. Bursts of 16,800 bytes may worsen that. Look here first, as it also holds the third socket.
+  Connections stayed at 4,800 a second, though the links had only 630 cuts. Probably a poll or a fetch queues behind the client's own upload, and looks late. Bursts of 16,800 bytes may worsen that. That guess was wrong, as the next section shows.
+
+## Why probes rose, and why a client waited 47 s
+
+These are single runs of `cellsync fleet load` on a busy machine, with 100 to 400 clients, two to four nodes and the stand-in for S3. None of the fixes was built or tried.
+
+**Catching up was a coincidence, and my guess was wrong.** A client takes the cloud for busy for 90 s after a node has said so (`BUSY_SPELL`). Meanwhile it sends uploads of 3 s instead of 1.1 s, and hardly probes.
+At full size the nodes refused seats from about 60 s, so those spells would have ended from 150 s on. I reproduced the step by pausing the nodes of 400 clients for 4 s in all, with bursts of 16,800 bytes.
+About 90 s after their last refusals, uploads rose from 125 to 280 a second for the same bytes, and probes from 0.3 to 11. In runs with no pause, catching up left the uploads as they were. So the later rates are the usual ones, and the step needs no fix.
+
+**Most of the usual probes come from the driver's bursts.**
+
+| 100 clients for 80 s, with `--burst-bytes` | 1400 | 8400, the default | 16800 |
+| --- | ---: | ---: | ---: |
+| Probes | 21 | 178 | 355 |
+| A poll's p99 | 1.2 s | 1.8 s | 2.3 s |
+| Connections a second | 9 | 11 | 12 |
+| A client's sockets | 2.44 | 2.82 | 3.12 |
+
+The late requests are polls and fetches. With no cuts or lost replies, and the largest bursts, there were 223 probes, but no stream of uploads was opened again.
+By the code, each write waits for a whole burst of the client's own upload, which takes 0.67 s, and a request is probed for after 1.2 s.
+The smallest fix is to measure with `--burst-bytes 1400`, or to have `Socket::poll_write_vectored` in the driver's `radio.rs` reserve air time by the packet while it still writes by the burst.
+A real link with one queue could hold a poll behind a second of uploads too. For that, `Link::first_reply` would add the window's `LEAD` to the due time of polls and downloads while a stream is open. They would then leave a lost node a second later.
+
+**Lost replies cost connections as cuts do.** The small runs had more lost replies than cuts, and without them connections fell from 9 to 5 a second.
+By the code, `Link::conclude` answers either by dropping the idle connections and the held poll. At full size, 2% of 25,000 answers adds 500 faults a second to the 630 cuts, which makes about four connections for each.
+Idle connections are closed only once in a stream's life, so those of later probes stay: the run with no faults had 3.99 sockets a client. `Driver::run` in `stream.rs` could close them again after later probes.
+
+**A lost node drew about three probes from each of its clients, not 14.** That is with one of four nodes frozen, and the others idle.
+By the code, `Prober::turn` allows about six in 8 s unless a reply is punctual. So most of the 90,000 probes at full size probably came from the survivors' own clients, for whom a heartbeat that is 350 ms late is enough.
+A busy node's word ends that, but `Seats::are_tasks_late` goes by a mean over 2 s, and `Cloud::is_busy` also needs most peers to be late. The smallest fix is for a node to say that it is busy as soon as it loses a peer while it has many seated clients. That would delay the failover from a second loss.
+
+**The wait of 47 s is explained only from the code.** `Seats::ask` gives appointments of up to a second plus twice the shortage's age, if enough clients wait. A client adds up to three eighths, and while the cloud is busy it tries no other node.
+Nothing calls it back when seats are free again. So a client that is refused once more 12 s into a shortage can return at 47 s. A bound of half the shortage's age would make that 23 s, at the cost of more refusals.

@@ -15,3 +15,6 @@ A power loss replayed it after the later, synced creation in `wanted`, and so re
 **Tests.** `a_fault_as_a_damaged_file_is_dropped_leaves_it_wanted` and `a_synced_file_outlasts_an_earlier_move_of_its_name_to_another_folder`.
 
 **Cost.** A read that finds damage waits for the sync of a folder, or for three the first time in an open.
+
+**A sibling,** in seed 1685. A kill left both the damaged copy and the renewed want. The next sync saw the copy and dropped the want, and a power loss then took the copy, whose folder had never been synced.
+That folder is now synced first, which costs one sync for each wanted file that a depot has copied in. `a_name_stays_wanted_until_its_copy_in_the_cache_is_durable` fails without that.

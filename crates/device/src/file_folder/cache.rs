@@ -131,6 +131,8 @@ impl Files {
     pub fn prepare_piece(&self, name: FileName) -> Result<Option<u64>> {
         // A depot may have copied it in meanwhile.
         if self.size_of(&self.path(CACHE, name))?.is_some() {
+            // Or a power loss could take both the copy and the want.
+            self.disk.sync_dir(&self.root.join(CACHE))?;
             return self.stop_wanting(name).map(|()| None);
         }
         self.make_room(PIECE_BYTES, Some(name))?;

@@ -140,6 +140,29 @@ async fn a_fault_as_a_damaged_file_is_dropped_leaves_it_wanted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_name_stays_wanted_until_its_copy_in_the_cache_is_durable() {
+    let (site, _) = site_with_files("hold").await;
+    let (empty, manual) = (site.tablet().await, photo(1, 3500));
+    let name = site.put_file("r", &manual).await;
+    for seed in 0..40 {
+        let tablet = empty.copy(seed);
+        tablet.fetch(&name).await.unwrap();
+        tablet.disk.flip_bit(&cached(&name), 9).unwrap();
+        tablet.disk.inject(seed % 4, Fault::Kill);
+        assert!(!matches!(tablet.engine.file(&name), Ok(Some(_))));
+        let tablet = tablet.restart(|_, _| {});
+        tablet.sync_files().await;
+
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.sync_files().await;
+        // The copy may be the damaged one, which only a read finds out.
+        tablet.engine.file(&name).unwrap();
+        tablet.sync_files().await;
+        assert!(tablet.engine.file(&name).unwrap().as_ref() == Some(&manual), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_cache_keeps_to_its_limit_and_to_the_files_that_were_used_last() {
     let (site, _) = site_with_files("hold").await;
     let tablet = site.tablet().await.restart(|_, options| options.file_cache_bytes = 100 << 10);

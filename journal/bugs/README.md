@@ -801,3 +801,4 @@ Each has how it showed, its cause, its fix, its test and what the fix cost.
 - [A first download's progress counted only whole batches](progress-counted-whole-batches.md)
 - [Short syncs never got past their region's lost writer](short-syncs-waited-for-a-lost-writer.md)
 - [A busy region's tablet stopped expecting zeros after one loss](busy-region-stopped-expecting-zeros.md)
+- [Open: a lost tablet that syncs just after its replacement can win](open-lost-tablet-syncs-just-after-its-replacement.md)

@@ -27,6 +27,8 @@ def main(rig, _):
     time.sleep(15)
     spare = rig.tablet_on("spare", node.url, token, ["--manual-sync"])
     spare.sync(60), add(spare, "k", "new"), spare.sync(60)
+    # An earlier return meets lost_tablet_that_syncs_just_after_its_replacement_wins.py.
+    time.sleep(3)
     close(node), node.start()
     lost.sync(60), spare.sync(60)
     print(f"the replacement finds {found(spare)}")

@@ -9,3 +9,4 @@ A tablet with a wrong calendar goes by the store's time. If it syncs before that
 
 **Tests.** The old script met this by chance, whenever the node's second restart was quicker than its first. It now waits 3 s there, and passed 40 of 40 runs at once.
 `tests/faults/tablet/lost_tablet_that_syncs_just_after_its_replacement_wins.py` has this bug on purpose, and failed 30 of 30. It judges by time, so it is run by hand.
+`a_lost_tablet_that_syncs_just_after_its_replacement_does_not_beat_it` has it on a simulated clock, runs in CI, and is expected to fail.

@@ -732,3 +732,27 @@ async fn a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hear
     let tablet = tablet.restart(|_, _| {});
     assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
 }
+
+/// See journal/bugs/open-lost-tablet-syncs-just-after-its-replacement.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost tablet has won after 0ns")]
+async fn a_lost_tablet_that_syncs_just_after_its_replacement_does_not_beat_it() {
+    for pause in [3 * SECOND, Duration::ZERO] {
+        let mut site = Site::new("share").await;
+        let lost = site.tablet().await;
+        site.restart_node_under(Arc::new(Shifted(site.clock.clone(), -300_000))).await;
+        let lost = reopen(lost, 5, true);
+        lost.sync().await;
+        let lost = reopen(lost, 5, false);
+        lost.add([100]);
+        advance(15 * SECOND).await;
+        // A second ahead of the store's time, which counts as right.
+        let spare = reopen(new_image(&lost), 1, true);
+        spare.sync().await;
+        spare.try_add("100", 200).unwrap();
+        spare.sync().await;
+        advance(pause).await;
+        lost.sync().await;
+        assert_eq!(own(&lost), set([200]), "the lost tablet has won after {pause:?}");
+    }
+}

@@ -109,7 +109,7 @@ After that fix all of those pass, also with the longer wait below. Two of seeds 
 Its node's calendar was right, so it then waited to pass those versions, and answered 65 s after the call. The simulator gave each call 20 s, where the real client gives 120 s. It now adds a restore's two waits, of at most 10 s and 61 s, to that call alone.
 The first guess, that the claim was never taken, came from the last line of the log.
 
-**Seed 3061 still fails. It is [the known issue](../../README.md#known-issues) that wrong clocks can pick the earlier of two folders' writes.** A tablet's search finds a capture that it had deleted 21 s before.
+**Seed 3061 still fails. It is [the known issue](../../docs/known-issues.md) that wrong clocks can pick the earlier of two folders' writes.** A tablet's search finds a capture that it had deleted 21 s before.
 
 1. One node's calendar jumps 9.9 s ahead, and the tablet's 25 minutes back. [A slow calendar follows the later of the cloud's two clocks](../../docs/protocol.md#a-wrong-calendar), so an add at 22.0 s gets the time 32.1 s.
 2. The tablet comes back with a disk from before that add, and deletes its id at 26.3 s. That open is dated rightly, so the delete loses, and counts in `overruled_writes`.

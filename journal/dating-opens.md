@@ -21,7 +21,7 @@ An executable model played 20,000 histories of one name's folders for each colum
 
 ## What was built
 
-[The protocol](../docs/protocol.md#a-wrong-calendar) has the rule. It differs from the model's in five ways.
+[The protocol](../docs/protocol.md#wrong-clocks) has the rule. It differs from the model's in five ways.
 
 - **A write's time in the folder never changes.** Rewriting the table would have to move the clock, the bounds of unread stretches and the cache of hidden keys too, and a lowered time would put a log out of order.
   So the folder keeps its own time, cut into spans, and a date is a span's *shift*. An add that the journal missed is moved with the rest of its open. Each add names its span in the log, for a lost journal.

@@ -3,7 +3,7 @@
 **Found by** [a model of restores](../a-model-of-restores.md), in release 0.4.0.
 
 **How it showed.** A tablet corrected a capture offline, and its app stayed open. After `--accept-loss` the back office upserted or deleted that id, and the correction lost. It was in the feed, and counted in `overruled_writes`.
-Neither writer knew of the other, so no promise was broken. But [the protocol](../../docs/protocol.md#a-wrong-calendar) says that the correction wins.
+Neither writer knew of the other, so no promise was broken. But [the protocol](../../docs/protocol.md#wrong-clocks) says that the correction wins.
 
 **Cause.** A region noted a write at the floor only for a device that it knew, so that its state doesn't grow with each id that has a slash. The survey then lacked `is_floor_used`, and the tablet lifted nothing.
 The same happened if a second lossy restore followed the admin write. The survey asked whether the highest time equals the present floor, and that had moved.

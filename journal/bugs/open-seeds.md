@@ -111,7 +111,7 @@ The first guess, that the claim was never taken, came from the last line of the 
 
 **Seed 3061 still fails. It is [the known issue](../../docs/known-issues.md) that wrong clocks can pick the earlier of two folders' writes.** A tablet's search finds a capture that it had deleted 21 s before.
 
-1. One node's calendar jumps 9.9 s ahead, and the tablet's 25 minutes back. [A slow calendar follows the later of the cloud's two clocks](../../docs/protocol.md#a-wrong-calendar), so an add at 22.0 s gets the time 32.1 s.
+1. One node's calendar jumps 9.9 s ahead, and the tablet's 25 minutes back. [A slow calendar follows the later of the cloud's two clocks](../../docs/protocol.md#wrong-clocks), so an add at 22.0 s gets the time 32.1 s.
 2. The tablet comes back with a disk from before that add, and deletes its id at 26.3 s. That open is dated rightly, so the delete loses, and counts in `overruled_writes`.
 3. The first version that it then installs has the record.
 

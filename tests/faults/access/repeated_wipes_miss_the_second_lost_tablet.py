@@ -4,7 +4,7 @@ Since the backup, a name's tablet was lost, wiped and replaced, and so was the r
 the restore the operator repeats both wipes. The second changes nothing, as wipes are counted by
 the tokens that the store knows, so the second lost tablet keeps its records.
 
-Right: "A wipe of its name reaches it, unless it had followed that wipe" (docs/operations.md).
+Right: "A wipe of its name reaches it, unless it had followed that wipe" (docs/restores.md).
 With CONTROL=1 the name is enrolled between the two wipes.
 """
 

@@ -4,7 +4,7 @@
 Every slot of the lost store is sound. The only restore that works leaves the lost store out, which
 undoes its revocations and deletes. The days pass by libfaketime.
 
-Right: "Part of the old store is damaged: `--accept-loss` carries over the rest" (operations.md).
+Right: "Part of the old store is damaged: `--accept-loss` carries over the rest" (restores.md).
 """
 
 import os

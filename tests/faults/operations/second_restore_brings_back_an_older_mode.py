@@ -5,7 +5,7 @@ takes one upsert, and is restored with the old store. The operator then sets r t
 another `keep_captures`. Later the backup is restored with this store as the lost one. That exits 0
 with no warning, but r shares again.
 
-Right: `restore --lost-store` carries over "every delete, rollback and setting" (operations.md).
+Right: `restore --lost-store` carries over "every delete, rollback and setting" (restores.md).
 """
 
 import os

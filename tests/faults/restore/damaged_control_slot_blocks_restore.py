@@ -7,7 +7,7 @@ damaged slot of the audit is never mended, so the restored store fails `verify`.
 region's slot is mended.
 
 Right: "a restore mends the backup's damaged objects from the lost store" (CHANGELOG.md), by the
-steps of operations.md.
+steps of restores.md.
 """
 
 import os

@@ -1,6 +1,6 @@
 """A rehearsal beside a busy cloud says that the sound live store has lost writes, and stops.
 
-operations.md: "Leave the live cloud running, and add --drill to step 3." The restore reads where a
+restores.md: "Leave the live cloud running, and add --drill to step 3." The restore reads where a
 live region's log ends, and only later what that region has published. If the cloud has logged and
 published a write in between, the restore takes the log for cut short: "it has published slot 61,
 but its log ends at 58. Give --accept-loss". Nothing is damaged. The bucket takes 20 ms a call.

@@ -1,7 +1,7 @@
 """A lost store that is plainly not whole gives a restore with no loss noted, and no floor of times.
 
 The live store is gone. The operator has two backups, restores the older, and names the newer as
---lost-store, with --accept-loss as operations.md asks. The newer one is marked `unrestored-backup`,
+--lost-store, with --accept-loss as restores.md asks. The newer one is marked `unrestored-backup`,
 so it is known to lack the latest writes. The restore takes it for whole all the same, and sets no
 floor of timestamps. The operator repeats a lost delete and a lost correction before letting tablets
 in. The tablet then sends its two captures again, and they undo both. With --accept-loss alone, both

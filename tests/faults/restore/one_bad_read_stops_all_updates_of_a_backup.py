@@ -4,7 +4,7 @@ The store is sound throughout. During one update, one answer of the bucket has a
 region's newest edition. The update copies that, and exits 0. From then on `verify` fails for the
 backup, and each update is refused, so the backup gets no further write.
 
-Right: the update copies sound bytes or fails, and the next one works (docs/operations.md: `backup`
+Right: the update copies sound bytes or fails, and the next one works (docs/restores.md: `backup`
 "reads back what it has copied"; run it again to update). CONTROL=1 flips no bit.
 """
 

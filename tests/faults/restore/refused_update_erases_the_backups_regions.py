@@ -1,7 +1,7 @@
 """An update that fails erases whole regions from the last finished backup.
 
 `verify` finds a slot of the backup's control log damaged, so the operator removes it there, as
-operations.md says. The next update reads the backup's control log only up to that gap, and so notes
+restores.md says. The next update reads the backup's control log only up to that gap, and so notes
 no end for the regions that were named after it. All their objects now count as the update's own.
 The update copies the slot again, and then fails on a damaged new object in the store. It says that
 "the last backup stays as it was", and deletes every object of those regions from the backup.

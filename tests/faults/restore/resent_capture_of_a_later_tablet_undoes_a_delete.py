@@ -2,7 +2,7 @@
 repeated.
 
 A tablet is enrolled after the backup, and sends two captures. The back office deletes one and
-corrects the other. The store is lost. The operator follows operations.md, in its order: restores
+corrects the other. The store is lost. The operator follows restores.md, in its order: restores
 with --accept-loss, repeats the later writes "before you let tablets in", and enrols the later
 tablet again. But the cloud gives the history's floor of timestamps only to ids whose tablet is
 enrolled at that moment. So both confirmed writes get the lowest time, and the tablet's resent

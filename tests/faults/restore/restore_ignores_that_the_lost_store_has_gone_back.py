@@ -2,7 +2,7 @@
 
 The store goes back to a snapshot, and so loses a revocation, a capture and two deletes. The node
 notices, closes the cloud, and leaves its evidence in the store as `gone-back`. The operator follows
-operations.md: stops the node, copies the nightly backup to a new prefix, and restores that with
+restores.md: stops the node, copies the nightly backup to a new prefix, and restores that with
 `--lost-store` naming the closed store. The restore never reads that store's evidence. It exits 0
 with no warning, and without --accept-loss. The revoked tablet syncs again and the deleted record is
 back. As no loss was noted, the timestamps get no floor either: a delete that the operator repeats

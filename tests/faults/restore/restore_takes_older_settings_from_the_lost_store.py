@@ -2,7 +2,7 @@
 
 After a snapshot, the operator takes a tablet out of a region with --drop-first, and makes new
 regions hold their captures. The nightly backup has both changes. Then the store goes back to the
-snapshot. The operator restores the nightly backup by the steps of operations.md. The lost control
+snapshot. The operator restores the nightly backup by the steps of restores.md. The lost control
 log is a prefix of the backup's, so there is nothing to carry over. Yet the restore logs the lost
 store's older state over the backup's. It asks for --accept-loss only if a region's log is short
 too, and never says that it undoes what the backup has.

@@ -1,6 +1,6 @@
 """After a restore, an update of the other backup exits 0 and leaves it unusable.
 
-Two backups are updated in turn, as operations.md suggests. The live store collects garbage between
+Two backups are updated in turn, as restores.md suggests. The live store collects garbage between
 them, so only the newer one has `control/floors/1`. The operator goes back to the older one. The
 restored store later collects too, and makes a `floors/1` of its own, with a higher floor. An update
 of the newer backup takes its own `floors/1` for that one, as name and size agree, and yet deletes

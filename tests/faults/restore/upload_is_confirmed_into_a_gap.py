@@ -4,7 +4,7 @@ The store loses one slot in the middle of the log of a region that holds its cap
 node takes the gap for the log's end, though its cache and the tablet's witness name a later slot.
 The feed answers 200 with 1 of the 5 confirmed captures. The tablet is told that its others aren't
 logged, and sends them again with a new one. They are confirmed into the gap, which breaks the
-chain. When the operator copies the missing slot from the backup, as operations.md says, the new
+chain. When the operator copies the missing slot from the backup, as restores.md says, the new
 capture is overwritten.
 
 Right: "A node with a damaged store answers rightly or not at all", and a confirmed capture is kept.

@@ -1,7 +1,7 @@
 """After `restore --lost-store`, a tablet finds the held captures that the deletion of their region
 had ended.
 
-This is the README's known issue, with the cause of the simulator's seeds 4109558 and 7310223. A
+This was a known issue, with the cause of the simulator's seeds 4109558 and 7310223. A
 tablet sends five held captures, and a snapshot is taken. The region is deleted and made again. A
 node starts on the snapshot, and takes one write to that region before the restore. To spare that
 write, the restore turns the deletion into a delete of each id. It lists the records and the later

@@ -667,6 +667,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Buckets, folders and caches
 
+- [A node failed to start on Ceph, as its probe's delete lost to a copy of its write](probes-delete-loses-to-its-own-write.md)
 - [A bucket's URL with one slash became a local folder](bucket-url-became-a-folder.md)
 - [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
 - [A cleaned cache kept a node from restarting](cleaned-cache-stopped-a-restart.md)

@@ -230,6 +230,27 @@ async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks()
     assert!(node.client().record("north", "t/after the backup").await.unwrap().is_some());
 }
 
+/// Ceph refuses a delete that a write overtakes, as the second copy of a slow write may.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delete_succeeds_though_a_copy_of_the_objects_write_is_under_way() {
+    let site = Site::new();
+    let objects = cellsync_store::backend::open(&site.store, false).await.unwrap().objects;
+    let store = cellsync_store::Store::new(objects, Duration::from_secs(60), Arc::default());
+    for round in 0..60 {
+        let path = fresh_name().into();
+        store.put(&path, "bytes").await.unwrap();
+        let delete = async {
+            tokio::time::sleep(Duration::from_millis(round % 10)).await;
+            match round % 3 {
+                0 => store.delete_all(vec![path.clone()]).await,
+                _ => store.delete(&path).await,
+            }
+        };
+        let (_, deleted) = tokio::join!(store.put(&path, "bytes"), delete);
+        deleted.unwrap();
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_makes_no_authority_on_a_backup_before_its_restore() {
     let (site, copy, private) = (Site::new(), Site::new(), || Tls::Private { names: Vec::new() });

@@ -3,7 +3,9 @@
 use std::error::Error as _;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
 use futures::TryStreamExt;
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
@@ -13,6 +15,8 @@ use super::Store;
 
 /// How often an object that is listed is asked for, while it gets a 404 with no code.
 const READS_OF_LISTED: usize = 3;
+const DELETE_PAUSES: ExponentialBuilder =
+    ExponentialBuilder::new().with_min_delay(Duration::from_millis(50)).with_max_times(4);
 
 impl Store {
     /// The value of a `read` of `path`, or none if that is sure to be missing. Behind a proxy that
@@ -94,6 +98,16 @@ pub(super) fn is_broken_connection(error: &Error) -> bool {
     http.is_some_and(|http| {
         matches!(http.kind(), HttpErrorKind::Interrupted | HttpErrorKind::Unknown)
     })
+}
+
+/// S3 refuses single keys of a delete inside a reply of 200, which its client doesn't repeat. Ceph does
+/// so if a write overtakes the delete, as the second copy of a slow write may.
+pub(super) async fn repeat_refused_delete<T, F>(delete: impl Fn() -> F) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    let is_of_a_key = |error: &Error| error.to_string().contains("request failed for key");
+    delete.retry(DELETE_PAUSES).when(is_of_a_key).await
 }
 
 #[cfg(test)]

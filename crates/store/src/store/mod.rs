@@ -30,7 +30,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 pub use activity::Activity;
-use answers::{Absences, is_broken_connection};
+use answers::{Absences, is_broken_connection, repeat_refused_delete};
 use backon::{BackoffBuilder, ExponentialBuilder};
 use bytes::Bytes;
 pub use format::Format;
@@ -286,23 +286,20 @@ impl Store {
     /// Removes an object. A missing one is no error.
     pub async fn delete(&self, path: &Path) -> Result<()> {
         self.check_may_write()?;
-        self.call("delete", 0, || {
-            self.objects.delete(path).map(|outcome| self.absences.found(outcome))
-        })
-        .await
-        .map(drop)
+        let delete = || self.objects.delete(path).map(|outcome| self.absences.found(outcome));
+        self.call("delete", 0, || repeat_refused_delete(delete)).await.map(drop)
     }
 
     /// Removes many objects, in no particular order.
     pub async fn delete_all(&self, paths: Vec<Path>) -> Result<()> {
         for batch in paths.chunks(DELETE_BATCH) {
             self.check_may_write()?;
-            let outcomes = self.objects.delete_stream(stream::iter(batch.to_vec()).map(Ok).boxed());
-            self.timed(
-                "delete",
-                outcomes.map(|outcome| self.absences.found(outcome)).try_collect::<Vec<_>>(),
-            )
-            .await?;
+            let delete = || {
+                let paths = stream::iter(batch.to_vec()).map(Ok).boxed();
+                let outcomes = self.objects.delete_stream(paths);
+                outcomes.map(|outcome| self.absences.found(outcome)).try_collect::<Vec<_>>()
+            };
+            self.timed("delete", Box::pin(repeat_refused_delete(delete))).await?;
         }
         Ok(())
     }

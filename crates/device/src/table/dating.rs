@@ -166,8 +166,9 @@ impl Dater<'_> {
         // An earlier release has logged a fast calendar's times, which don't say when it wrote.
         let highest = self.findings.standing.highest_time;
         let ahead = highest.saturating_sub(self.now);
+        // A right calendar's may be a little ahead too.
         let must_pass = ahead > SLACK
-            || (ahead >= TIME_UNITS_PER_MS && date + SLACK > highest)
+            || (ahead > TOLERANCE && date + SLACK > highest)
             || self.may_be_dated_back(date);
         let mut earliest = if must_pass { earliest.max(highest + 1) } else { earliest };
         // Even once such a time has come, it must lose to all that was written after it was logged.

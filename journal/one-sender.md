@@ -45,7 +45,7 @@ restart. So a pause is a share of the time that the failure has lasted, up to 5 
 | It opens, a reply names another history or other write regions, an upload gets 403, or an hour has passed | makes a survey before it sends or installs anything. It asks about 256 streams at a time. A device with no writes takes a poll's standing instead. |
 | A request has failed, and the next write isn't final | makes a survey first. Writes that are final go without one. |
 | The next write isn't final | makes all its writes final. A backlog is therefore confirmed before the captures that were made while it drained. |
-| The cloud has yet to hear of some streams | announces them, oldest first, in up to a quarter of each upload. Until all fit, the oldest writes go first, and not the deletes. |
+| The cloud has yet to hear of some streams | announces them, oldest first, in up to a quarter of each upload. Until all fit, the oldest writes go first, and not the deletes, unless those are [adds with no seat](bugs/delete-waits-for-a-seat.md). |
 | An upload is cut | asks which of its writes have arrived, so a cut wastes about one frame. |
 | A capture's home is not a write region, as after a restore from before a move | keeps it pending until the device is assigned there. A sync does all else, and then fails. |
 | A write region's log is damaged | sends the writes that it lacks again after each survey. A sync does all else, and then fails. |

@@ -76,7 +76,7 @@ pub struct Queue(pub Vec<Stream>);
 impl Queue {
     /// Deletes go first if `all_are_announced`. Otherwise a delete might be logged before the cloud
     /// has heard of an add that it follows, so the oldest streams go first.
-    /// While the device `lacks_seat`, no setback puts them behind adds that can't be sent.
+    /// While the device `lacks_seat`, nothing puts them behind adds that can't be sent.
     pub fn next(
         mut unsent: Vec<Stream>,
         setbacks: &Setbacks,
@@ -84,8 +84,8 @@ impl Queue {
         lacks_seat: bool,
     ) -> Option<Queue> {
         let rank = |it: &&Stream| {
-            let gives_way = all_are_announced && it.home.is_some();
-            (gives_way && lacks_seat, setbacks.of(&it.home), gives_way)
+            let has_adds = it.home.is_some();
+            (has_adds && lacks_seat, setbacks.of(&it.home), has_adds && all_are_announced)
         };
         let destination = unsent.iter().min_by_key(rank)?.home.clone();
         unsent.retain(|stream| stream.home == destination);

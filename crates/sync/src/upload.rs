@@ -379,7 +379,9 @@ impl<T: Tablet> Syncer<T> {
     ) -> Attempt<Uploaded> {
         if queue.needs_finalizing() && self.surveyed.lock().may_finalize {
             self.change_writes(T::finalize).await?;
-            let Some(renewed) = self.next_queue(uploads, goal, &WriteSet::default(), budget) else {
+            let renewed = self.next_queue(uploads, goal, &WriteSet::default(), budget);
+            // The outcome counts for the caller's destination, so another needs a turn of its own.
+            let Some(renewed) = renewed.filter(|it| it.destination() == queue.destination()) else {
                 return Ok(Uploaded::Nothing);
             };
             queue = renewed;

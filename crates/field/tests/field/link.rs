@@ -14,6 +14,8 @@ use axum::http::{HeaderMap, Request, Response, Uri};
 use bytes::Bytes;
 use cellsync::{Body, Transport, UploadPieces};
 use cellsync_host::Clock;
+use cellsync_protocol::sealed_len;
+use cellsync_protocol::v2::{Frame, open};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -183,8 +185,19 @@ impl Link {
 /// Whether a request is an upload with frames.
 pub fn carries_writes(request: &Request<Bytes>) -> bool {
     let body = request.body();
-    request.uri().path().ends_with("/upload")
-        && cellsync_protocol::sealed_len(body).unwrap() < body.len()
+    request.uri().path().ends_with("/upload") && sealed_len(body).unwrap() < body.len()
+}
+
+/// How a busy node refuses captures.
+pub fn no_seat() -> Delivery {
+    let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
+    Delivery::Answered(reply(429, &[("retry-after", "60"), ("cellsync-busy", "1")], body))
+}
+
+pub fn has_captures(upload: &[u8]) -> bool {
+    let frames = sealed_len(upload).ok().and_then(|head| upload.get(head..)).unwrap_or_default();
+    let first = sealed_len(frames).ok().and_then(|len| open::<Frame>(&frames[..len]).ok());
+    first.is_some_and(|frame| frame.writes[0].payload.is_some())
 }
 
 pub fn reply(status: u16, headers: &[(&str, &str)], body: &'static str) -> Response<Body> {

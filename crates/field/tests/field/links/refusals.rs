@@ -2,12 +2,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use cellsync_protocol::sealed_len;
-use cellsync_protocol::v2::{Frame, open};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::link::{Delivery, carries_writes, reply};
+use crate::link::{Delivery, carries_writes, has_captures, no_seat, reply};
 use crate::site::*;
 
 /// What a new connection costs at most, which the link doesn't count.
@@ -206,8 +204,7 @@ async fn delete_with_no_seat(status: u16, retry_after: &'static str, opens: u64)
     let mut has_failed = false;
     tablet.link.intercept(move |request| {
         if has_captures(request.body()) {
-            let body = r#"{"error": {"code": "overloaded", "message": "no seat"}}"#;
-            Delivery::Answered(reply(429, &[("retry-after", "60"), ("cellsync-busy", "1")], body))
+            no_seat()
         } else if carries_writes(request) && !std::mem::replace(&mut has_failed, true) {
             Delivery::Answered(reply(status, &[("retry-after", retry_after)], ""))
         } else {
@@ -228,15 +225,8 @@ async fn neither_a_failure_nor_a_hundred_earlier_opens_make_a_delete_wait_for_a_
     }
 }
 
-/// A known bug. One upload can't announce so many streams.
+/// One upload can't announce so many streams.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the delete waits")]
 async fn two_hundred_earlier_opens_make_no_delete_wait_for_a_seat() {
     delete_with_no_seat(503, "1", 200).await;
-}
-
-fn has_captures(upload: &[u8]) -> bool {
-    let frames = sealed_len(upload).ok().and_then(|head| upload.get(head..)).unwrap_or_default();
-    let first = sealed_len(frames).ok().and_then(|len| open::<Frame>(&frames[..len]).ok());
-    first.is_some_and(|frame| frame.writes[0].payload.is_some())
 }

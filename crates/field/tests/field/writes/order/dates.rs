@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::conflicts::{assert_later_wins_or_is_listed, listed, shown};
 use super::*;
-use crate::link::carries_writes;
+use crate::link::{carries_writes, has_captures, no_seat};
 
 /// A machine whose system counts the time since its boot, with a calendar that is so far ahead.
 #[derive(Debug)]
@@ -733,9 +733,7 @@ async fn a_loser_is_counted_though_its_reply_is_lost_and_only_the_next_open_hear
     assert_eq!(tablet.sync().await.overruled_writes, 1, "the loser isn't counted");
 }
 
-/// See journal/bugs/open-lost-tablet-syncs-just-after-its-replacement.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lost tablet has won after 0ns")]
 async fn a_lost_tablet_that_syncs_just_after_its_replacement_does_not_beat_it() {
     for pause in [3 * SECOND, Duration::ZERO] {
         let mut site = Site::new("share").await;
@@ -755,4 +753,32 @@ async fn a_lost_tablet_that_syncs_just_after_its_replacement_does_not_beat_it() 
         lost.sync().await;
         assert_eq!(own(&lost), set([200]), "the lost tablet has won after {pause:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_goes_ahead_of_unannounced_adds_changes_the_order_of_no_write() {
+    let site = Site::new("share").await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    for number in 100..300 {
+        tablet = tablet.restart(|_, _| {});
+        tablet.add([number]);
+        advance(SECOND).await;
+    }
+    let backup = tablet.copy(1);
+    tablet.engine.delete(&["t/299"]).unwrap();
+    tablet.link.intercept(|request| match has_captures(request.body()) {
+        true => no_seat(),
+        false => Delivery::Passes,
+    });
+    tablet.try_sync(10 * SECOND).await.unwrap_err();
+    assert_eq!(tablet.engine.status().pending, 200, "the delete waits");
+
+    site.delete(&["t/298"]).await;
+    tablet.link.heal();
+    advance(120 * MINUTE).await;
+    // Corrected by this calendar's error, the captures would follow the delete.
+    let backup = reopen(backup, -3600, true);
+    backup.sync().await;
+    assert_eq!(own(&backup), set(100..299));
 }

@@ -66,6 +66,27 @@ def as_column(given: Iterable[Any] | None, name: str, rows: int) -> list[Any]:
     return items
 
 
+def as_payloads(given: Iterable[Any] | None, rows: int) -> list[bytes | None]:
+    """The JSON of each. Native code must not release a payload, which may have a finalizer."""
+    return [
+        None if payload is None else to_json(payload, f"record {row}: the payload")
+        for row, payload in enumerate(as_column(given, "payloads", rows))
+    ]
+
+
+def as_keys(given: Iterable[Any] | None, rows: int) -> list[bytes | None]:
+    """The UTF-8 of each."""
+    keys = enumerate(as_column(given, "keys", rows))
+    return [None if key is None else _key_bytes(key, row) for row, key in keys]
+
+
+def _key_bytes(key: str, row: int) -> bytes:
+    try:
+        return str.encode(key)
+    except (TypeError, UnicodeEncodeError):
+        raise InvalidError(f"record {row}: the key {key!r} is not text") from None
+
+
 def as_names(one_or_many: str | Iterable[str]) -> list[str]:
     """Ids, regions or URLs."""
     if is_table(one_or_many):

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use numpy::{PyArray1, PyArray2, PyArrayMethods, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyList, PyString};
+use pyo3::types::PyString;
 
 use crate::callback::call;
 
@@ -52,17 +52,20 @@ pub fn to_json(value: &Bound<'_, PyAny>, what: &str) -> PyResult<String> {
     Ok(String::from_utf8(in_python!(value.py(), to_json(value, what)).extract()?)?)
 }
 
-/// One optional text for each of `rows` vectors.
-pub fn column(
-    given: Option<&Bound<'_, PyAny>>,
-    name: &str,
-    rows: usize,
-    text: impl Fn(usize, &Bound<'_, PyAny>) -> PyResult<String>,
-) -> PyResult<Vec<Option<String>>> {
-    let Some(given) = given else { return Ok(vec![None; rows]) };
-    let items = in_python!(given.py(), as_column(given, name, rows)).cast_into::<PyList>()?;
-    let cell = |(row, item): (usize, Bound<'_, PyAny>)| (!item.is_none()).then(|| text(row, &item));
-    items.iter().enumerate().map(cell).map(Option::transpose).collect()
+/// One optional text for each vector.
+type Column = Vec<Option<String>>;
+
+pub fn payloads(py: Python<'_>, given: Option<&Bound<'_, PyAny>>, rows: usize) -> PyResult<Column> {
+    column(&in_python!(py, as_payloads(given, rows)))
+}
+
+pub fn keys(py: Python<'_>, given: Option<&Bound<'_, PyAny>>, rows: usize) -> PyResult<Column> {
+    column(&in_python!(py, as_keys(given, rows)))
+}
+
+fn column(texts: &Bound<'_, PyAny>) -> PyResult<Column> {
+    let texts: Vec<Option<Vec<u8>>> = texts.extract()?;
+    texts.into_iter().map(|text| Ok(text.map(String::from_utf8).transpose()?)).collect()
 }
 
 /// The value of some JSON text.

@@ -16,7 +16,7 @@ use pyo3::types::{PyBytes, PyTuple};
 
 use crate::answers::{Counted, Exported, Found, Page, Record, Status};
 use crate::callback::report;
-use crate::convert::{self, Matrix, column, path, paths, strings, to_json};
+use crate::convert::{self, Matrix, path, paths, strings, to_json};
 use crate::error::{ClosedError, invalid, raise};
 
 /// A tablet's index, in one folder. Threads may share it.
@@ -213,12 +213,8 @@ impl Device {
         keys: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Vec<String>> {
         let matrix = Matrix::new(vectors)?;
-        let payloads = column(payloads, "payloads", matrix.rows, |row, payload| {
-            to_json(payload, &format!("record {row}: the payload"))
-        })?;
-        let keys = column(keys, "keys", matrix.rows, |row, key| {
-            key.extract().map_err(|_| invalid(format!("record {row}: the key {key:?} is not text")))
-        })?;
+        let payloads = convert::payloads(vectors.py(), payloads, matrix.rows)?;
+        let keys = convert::keys(vectors.py(), keys, matrix.rows)?;
         let capture = |row| Capture {
             vector: matrix.row(row),
             key: keys[row].as_deref(),

@@ -1,7 +1,7 @@
 """A Python app crashes at its exit if a daemon thread's `add` is in a payload's finalizer.
 
-The binding drops the last reference to a payload that a generator made. An exiting Python before
-3.14 ends the thread by unwinding it, and no guard lies between that finalizer and Rust.
+The binding dropped the last reference to a payload that a generator made. An exiting Python before
+3.14 ends the thread by unwinding it, and no guard lay between that finalizer and Rust.
 
 Right: the app exits with 0. With CONTROL=1 the app drops the payload itself. It needs the Python
 package.

@@ -26,3 +26,5 @@ A checkpoint from before the upgrade doesn't say whether anything was ever held,
 
 **Whether the information is gone.** The order of a held capture and a delete is. But the refusal is wider than it needs to be. Every held capture of the lost span was acknowledged, or the log would still have it.
 So a tablet could end those captures, report that as damage, and go on, which loses less than the new folder that the refusal advises. That needs a field in the poll, another in the receipts, and a new kind of report. It was weighed, and not built.
+
+No rule in the cloud alone mends the test either. `only_a_tablet_that_lacks_receipts_which_are_gone_from_the_log_too_is_told_no_version` demands the refusal for the same gap, and what the gap held is what was lost.

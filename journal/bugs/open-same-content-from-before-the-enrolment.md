@@ -19,3 +19,6 @@
 
 **Whether the information is gone.** It is not: the cloud has the record's original. A tablet could list the records under its name that have no hash, and ask for their hashes. That takes a pass over every id at each first download, and a new route, so it was not built.
 An add that is made offline before the answer would still be refused. The refusal loses nothing, and the app can delete the id and add it again.
+
+**A smaller design, also not built.** Only a name that has uploaded in format 1 can double a capture by saving it, and such a name gets receipts of that format. A folder that had read all its receipts, and found none of those, could save the add as 7df8956e did.
+That is a new stored fact, which a bundle must not set, as it brings no receipts. A folder of 0.4.0 lacks it until it has read them all again. And a capture that was exported and imported before the enrolment would reach a second feed.

@@ -21,7 +21,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Open bugs](open-bugs.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
 - [A backup lacks the copies of floors](open-backup-lacks-copies-of-floors.md)
-- [After over 128 opens with unsent captures, a tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)
+- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)

@@ -1,5 +1,5 @@
-"""`backup` doesn't copy `floor-copies/`, so a store that was moved by way of it has none. If that
-then loses a floor, a repair from an older backup brings an erased record back. Needs faketime.
+"""A store is moved by way of `backup`, and then loses a floor. If the move has left out
+`floor-copies/`, a repair from an older backup brings an erased record back. Needs faketime.
 
 Right: nothing erased comes back. With CONTROL=1 the store is not moved.
 """

@@ -7,7 +7,7 @@
 //! A lost raise looks just like the loss of the slots below it. So each has a *copy*, which only a
 //! repair reads.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
 
@@ -61,22 +61,36 @@ impl Floor {
         }
     }
 
+    /// Gives each sound raise the copy that it lacks.
+    pub async fn copy_raises(&self) -> Result<()> {
+        let copied = self.store.list_numbers(&self.copies).await?;
+        let stored = self.store.list_numbers(&self.folder).await?.into_iter();
+        let copy = |number| self.repeat(number, [&self.folder, &self.copies], u64::MAX);
+        let lacking = stored.filter(|number| copied.binary_search(number).is_err());
+        stream::iter(lacking).map(copy).buffered(PARALLEL_READS).try_collect().await
+    }
+
     /// Makes lost raises again from their copies, unless that would leave the log no slot.
     pub async fn put_back_lost_raises(&self) -> Result<()> {
         let stored = self.store.list_numbers(&self.folder).await?;
         let last_slot = self.store.list_numbers(&self.slots).await?.pop().unwrap_or(0);
         let copied = self.store.list_numbers(&self.copies).await?.into_iter();
         for number in copied.filter(|number| stored.binary_search(number).is_err()) {
-            match self.store.get_value::<u64>(&numbered(&self.copies, number)).await {
-                Ok(Some(floor)) if floor <= last_slot => {
-                    let path = numbered(&self.folder, number);
-                    self.store.create_or_get(&path, stored::seal(&floor).0).await?;
-                }
-                Ok(_) | Err(Error::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.repeat(number, [&self.copies, &self.folder], last_slot).await?;
         }
         Ok(())
+    }
+
+    /// Repeats one folder's raise in the other, if it is sound and its floor is at most `highest`.
+    async fn repeat(&self, number: u64, folders: [&Path; 2], highest: u64) -> Result<()> {
+        let [from, to] = folders.map(|folder| numbered(folder, number));
+        match self.store.get_value::<u64>(&from).await {
+            Ok(Some(floor)) if floor <= highest => {
+                self.store.create_or_get(&to, stored::seal(&floor).0).await.map(drop)
+            }
+            Ok(_) | Err(Error::Damaged(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Reads every raise back, and lists the faults of those that are damaged.

@@ -80,6 +80,9 @@ impl Copier<'_> {
 
         let mut is_whole = self.checkpoints(log, floor).await?;
         is_whole &= self.copy_new(floors, Content::Floor(floor)).await?;
+        if floor > 1 {
+            self.deferred.lock().collected_logs.insert(log.into());
+        }
         // A listing may miss a slot that was created while it ran, and yet show the next.
         let mut listed = list(self.from, &folder).await?;
         let kept = (floor..=last_number(&listed)).map(slot_path);

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use cellsync_store::log::Floor;
 use cellsync_store::with_retries;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -20,6 +21,8 @@ use crate::{Error, Result};
 pub(super) struct Deferred {
     /// What the new backup doesn't need.
     pub obsolete: BTreeSet<Path>,
+    /// The logs that have floors. Those get their copies last, as a discarded update's floors go again.
+    pub collected_logs: BTreeSet<String>,
     /// The regions of which the copy has blobs or archives that the store lacks.
     pub to_sweep: BTreeSet<String>,
     /// By period, the objects of uploads that the store lacked before its logs were copied.
@@ -37,9 +40,20 @@ impl Copier<'_> {
 
     /// Does what was deferred. If this is interrupted, the next run finds the same to do.
     pub(super) async fn settle(&self, copy: &Cloud, control: &Control) -> Result<()> {
-        let Deferred { mut obsolete, to_sweep, gone_uploads, gone_audit_notes, notes } =
-            std::mem::take(&mut *self.deferred.lock());
+        let Deferred {
+            mut obsolete,
+            collected_logs,
+            to_sweep,
+            gone_uploads,
+            gone_audit_notes,
+            notes,
+        } = std::mem::take(&mut *self.deferred.lock());
         for_each(notes, |note| self.put_note(note)).await?;
+        for_each(collected_logs, |log| async move {
+            let floor = Floor::new(self.to.clone(), &log.into());
+            with_retries(|| floor.copy_raises()).await
+        })
+        .await?;
         let released = unless_damaged(released_uploads(copy, control, gone_uploads).await)?;
         obsolete.extend(released);
         // Only a new slot of the audit can have taken a note in.

@@ -1,11 +1,12 @@
 //! A cloud of one node, on a store in memory.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use axum::body::{Body, to_bytes};
 use bytes::Bytes;
-use cellsync_cloud::{NoPeers, Node, NodeParts, Tuning};
+use cellsync_cloud::{FileStore, NoPeers, Node, NodeParts, Tuning};
 use cellsync_host::{Host, MemoryDisk};
 use futures::TryStreamExt;
 use http::{Request, Response};
@@ -23,6 +24,8 @@ const ADMIN_KEY: &str = "the-public-key-of-these-fixtures";
 pub struct Cloud {
     node: Node,
     store: Arc<InMemory>,
+    /// Its store of files.
+    files: Arc<InMemory>,
 }
 
 impl Cloud {
@@ -38,7 +41,22 @@ impl Cloud {
             peers: Arc::new(NoPeers),
             tuning,
         };
-        Ok(Cloud { node: Node::start(parts).await?, store })
+        Ok(Cloud { node: Node::start(parts).await?, store, files: Arc::default() })
+    }
+
+    /// Gives it a store of files that holds `objects`, in place of an empty one.
+    pub async fn with_files(self, objects: Files) -> Result<Cloud> {
+        Ok(Cloud { files: store_of(objects).await?, ..self })
+    }
+
+    /// A snapshot of its store of files.
+    pub async fn files(&self) -> Result<Files> {
+        objects_of(&self.files).await
+    }
+
+    /// Does its background work for a while.
+    pub async fn work_for(&self, time: Duration) {
+        _ = tokio::time::timeout(time, self.node.background()).await;
     }
 
     /// Stops the node, and returns what its store holds.
@@ -72,7 +90,8 @@ impl Cloud {
 
     /// The node's answer as soon as it begins, while both bodies still flow.
     pub async fn begin(&self, request: Request<Body>) -> Response<Body> {
-        let Ok(reply) = self.node.router().oneshot(request).await;
+        let files = FileStore::new(self.files.clone(), true, &Tuning::default());
+        let Ok(reply) = self.node.router_with(Some(files)).oneshot(request).await;
         reply
     }
 

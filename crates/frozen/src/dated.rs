@@ -56,6 +56,8 @@ pub async fn play(out: &Path) -> Result<()> {
     let delete = json!({"delete": [id(DELETED_IN_SNAPSHOT)]});
     cloud.call("POST /v1/regions/north/changes", delete).await?;
     cloud.call("POST /v1/restore", json!({"accept_loss": true})).await?;
+    // The log notes that this tablet, of which it had never heard, has had a write at the restore's floor.
+    cloud.call("POST /v1/regions/north/changes", json!({"delete": ["spare/absent"]})).await?;
     open(&cloud, 44)?.sync(SyncOptions::default()).await?;
 
     let tablet = open(&cloud, 45)?;

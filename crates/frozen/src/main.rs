@@ -1,11 +1,14 @@
 //! Plays the stories with this build, and writes what they leave to a new folder:
 //! `cargo run -p cellsync-frozen -- DIR`.
 
+mod collected;
 mod dated;
 mod lent;
 mod owed;
 mod recovery;
+mod reviewed;
 mod steps;
+mod upgraded;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -61,7 +64,10 @@ async fn main() -> Result<()> {
     lent::play(&out.join("lent")).await?;
     owed::play_outage(&out.join("outage")).await?;
     owed::play_move(&out.join("moved")).await?;
-    recovery::play(&out.join("recovery")).await
+    recovery::play(&out.join("recovery")).await?;
+    reviewed::play(&out.join("reviewed")).await?;
+    collected::play(&out.join("collected")).await?;
+    upgraded::play(&out.join("upgraded")).await
 }
 
 /// Low enough for the story to leave checkpoints, stripes, archived marks and several cells.

@@ -1,19 +1,16 @@
 //! Plays the [story of a restore](cellsync_frozen::story::recovery).
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
-use cellsync::{Body, SyncOptions, Transport};
+use cellsync::SyncOptions;
 use cellsync_cloud::Tuning;
 use cellsync_frozen::story::recovery::*;
 use cellsync_frozen::story::{DIM, id, payload};
 use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, write_files};
-use futures::{StreamExt, TryStreamExt, stream};
-use http::{Request, Response};
 use serde_json::{Value, json};
 
 use crate::steps::*;
@@ -48,7 +45,7 @@ pub async fn play(out: &Path) -> Result<()> {
 
     add(&tablet, SENT_AGAIN)?;
     cloud.call(CHANGES, json!({"delete": Vec::from_iter(DELETED.map(id))})).await?;
-    write_and_undo(&cloud).await?;
+    write_and_undo(&cloud, UNDONE).await?;
     cloud.call("DELETE /v1/devices/wiped?wipe=true", json!({})).await?;
     tablet.sync(SyncOptions::default()).await?;
     drop(tablet);
@@ -60,7 +57,7 @@ pub async fn play(out: &Path) -> Result<()> {
     cloud.restore_after(lost).await?;
     let tablet = open(&cloud, 14)?;
     tablet.sync(SyncOptions::default()).await?;
-    write_and_undo(&cloud).await?;
+    write_and_undo(&cloud, UNDONE).await?;
     cloud.call("POST /v1/regions/north/promote", json!({"ids": [id(PROMOTED)]})).await?;
     let patch = |payload: Value| json!({"patch": [{"id": id(DELETED.end), "payload": payload}]});
     cloud.call(CHANGES, patch(json!("patched"))).await?;
@@ -85,32 +82,4 @@ pub async fn play(out: &Path) -> Result<()> {
         write_files(&out.join(name), &crash(tablet, dir.path())?)?;
     }
     write_files(&out.join("store"), &cloud.stop().await?)
-}
-
-async fn write_and_undo(cloud: &Cloud) -> Result<()> {
-    let version = cloud.call("GET /v1/regions/north", json!({})).await?["version"].take();
-    upsert(cloud, "north", UNDONE, DIM).await?;
-    cloud.call("POST /v1/regions/north/rollback", json!({"version": version})).await.map(drop)
-}
-
-/// A link that carries the first half of a long reply, and never the rest.
-#[derive(Debug)]
-struct Fading(Recorder);
-
-#[async_trait::async_trait]
-impl Transport for Fading {
-    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
-        let cut = || io::Error::from(io::ErrorKind::ConnectionReset);
-        let is_long = |body: &[u8]| body.len() > 16 << 10;
-        if self.0.exchanges().iter().any(|exchange| is_long(&exchange.reply_body)) {
-            return Err(cut());
-        }
-        let (head, body) = self.0.send(request).await?.into_parts();
-        let body = Bytes::from(body.try_collect::<Vec<_>>().await?.concat());
-        let pieces = match is_long(&body) {
-            true => vec![Ok(body.slice(..body.len() / 2)), Err(cut())],
-            false => vec![Ok(body)],
-        };
-        Ok(Response::from_parts(head, stream::iter(pieces).boxed()))
-    }
 }

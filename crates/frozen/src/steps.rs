@@ -1,15 +1,19 @@
 //! The steps that the stories are played with.
 
-use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use cellsync::{Capture, Engine, SyncOptions};
+use bytes::Bytes;
+use cellsync::{Body, Capture, Engine, SyncOptions, Transport};
 use cellsync_cloud::ImportPart;
 use cellsync_frozen::story::*;
 use cellsync_frozen::{Cloud, Files, Recorder, open_tablet, read_files, write_files};
+use futures::{StreamExt, TryStreamExt, stream};
+use http::{Request, Response};
 use serde::Serialize;
 use serde_json::json;
 use tempfile::TempDir;
@@ -67,7 +71,7 @@ pub async fn upsert(
     cloud.fetch(&format!("GET /v1/regions/{region}"), "").await.map(drop)
 }
 
-pub async fn bundle(cloud: &Cloud) -> Result<bytes::Bytes> {
+pub async fn bundle(cloud: &Cloud) -> Result<Bytes> {
     cloud.fetch("GET /v1/regions/north/bundle", "").await
 }
 
@@ -84,4 +88,33 @@ pub fn add(tablet: &Engine, numbers: impl Iterator<Item = u64>) -> Result<()> {
         tablet.add(&[Capture::new(&vector).key(&key).payload(&payload)])?;
     }
     Ok(())
+}
+
+/// Writes records to `north`, and rolls that back.
+pub async fn write_and_undo(cloud: &Cloud, numbers: Range<u64>) -> Result<()> {
+    let version = cloud.call("GET /v1/regions/north", json!({})).await?["version"].take();
+    upsert(cloud, "north", numbers, DIM).await?;
+    cloud.call("POST /v1/regions/north/rollback", json!({"version": version})).await.map(drop)
+}
+
+/// A link that carries the first half of a long reply, and never the rest.
+#[derive(Debug)]
+pub struct Fading(pub Recorder);
+
+#[async_trait::async_trait]
+impl Transport for Fading {
+    async fn send(&self, request: Request<Bytes>) -> io::Result<Response<Body>> {
+        let cut = || io::Error::from(io::ErrorKind::ConnectionReset);
+        let is_long = |body: &[u8]| body.len() > 16 << 10;
+        if self.0.exchanges().iter().any(|exchange| is_long(&exchange.reply_body)) {
+            return Err(cut());
+        }
+        let (head, body) = self.0.send(request).await?.into_parts();
+        let body = Bytes::from(body.try_collect::<Vec<_>>().await?.concat());
+        let pieces = match is_long(&body) {
+            true => vec![Ok(body.slice(..body.len() / 2)), Err(cut())],
+            false => vec![Ok(body)],
+        };
+        Ok(Response::from_parts(head, stream::iter(pieces).boxed()))
+    }
 }

@@ -3,10 +3,13 @@
 //! The tablet searches `north`, which holds captures, and `south`, which shares them. It was frozen
 //! while offline, with writes pending. The store was frozen later, after changes and a retrain.
 
+pub mod collected;
 pub mod dated;
 pub mod lent;
 pub mod owed;
 pub mod recovery;
+pub mod reviewed;
+pub mod upgraded;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -3,31 +3,15 @@
 use cellsync::Device;
 use cellsync_frozen::Recorder;
 use cellsync_frozen::story::*;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::RELEASE;
 use crate::*;
 
-/// The ledger's runs of states: one add is deleted, one has ended, and 47 writes are live.
-const STATES: [u8; 10] = [3, 1, 1, 4, 1, 1, 3, 47, 1, 0];
-/// The same with the first five of those forgotten. The back office has deleted one, and the tablet another.
-const WITH_DROPPED: [u8; 12] = [4, 1, 1, 4, 1, 1, 3, 5, 0, 42, 1, 0];
-
-/// The frozen folder with those adds dropped, and the writes up to `expired` past their retention.
+/// The frozen folder with five adds dropped, and the writes up to `expired` past their retention.
 fn folder(expired: u8) -> TempDir {
-    let dir = RELEASE.copy_of("tablet");
-    for name in ["ledger.a", "ledger.b"] {
-        let path = dir.path().join("captures/north").join(name);
-        let bytes = std::fs::read(&path).unwrap();
-        let old = &bytes[8..bytes.len() / 2 - 8];
-        let at = old.windows(STATES.len()).position(|it| it == STATES).unwrap();
-        let mut body = [&old[..at], &WITH_DROPPED, &old[at + STATES.len()..]].concat();
-        *body.last_mut().unwrap() = expired;
-        body.resize(body.len().next_multiple_of(8), 0);
-        let (len, sum) = (body.len() as u32 + 16, xxh3_64_with_seed(&body, 1 << 56) | 3 << 62);
-        let sealed = [&bytes[..4], &len.to_le_bytes(), &body, &sum.to_le_bytes()].concat();
-        std::fs::write(path, sealed.repeat(2)).unwrap();
-    }
+    let (dir, mut files) = (TempDir::new().unwrap(), read_files(&RELEASE.path("tablet")).unwrap());
+    upgraded::drop_adds(&mut files, expired);
+    write_files(dir.path(), &files).unwrap();
     dir
 }
 

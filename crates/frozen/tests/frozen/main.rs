@@ -84,6 +84,32 @@ mod v0_4_0 {
     mod sync_2;
 }
 
+#[path = "."]
+mod v0_5_0 {
+    const RELEASE: crate::Release = crate::Release("0.5.0");
+    const RECOVERY: crate::Release = crate::Release("0.5.0/recovery");
+    const OUTAGE: crate::Release = crate::Release("0.5.0/outage");
+    const MOVED: crate::Release = crate::Release("0.5.0/moved");
+    const LENT: crate::Release = crate::Release("0.5.0/lent");
+    const DATED: crate::Release = crate::Release("0.5.0/dated");
+    const REVIEWED: crate::Release = crate::Release("0.5.0/reviewed");
+    const COLLECTED: crate::Release = crate::Release("0.5.0/collected");
+    const UPGRADED: crate::Release = crate::Release("0.5.0/upgraded");
+    const BUILD: &str = "0.5.0";
+    mod both_upgraded;
+    mod calibrated;
+    mod collected;
+    mod dated;
+    mod files;
+    mod health;
+    mod lent;
+    mod owed;
+    mod recovery;
+    mod reviewed;
+    mod sync_2;
+    mod upgraded;
+}
+
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -143,6 +169,12 @@ async fn cloud_on(dir: &Path) -> Cloud {
 
 fn store_at(dir: &TempDir) -> StoreAt<'_> {
     StoreAt { location: dir.path().to_str().unwrap(), instance_credentials: false }
+}
+
+/// Whether any file under `dir` has these bytes.
+fn has_text(dir: &Path, text: &str) -> bool {
+    let files = read_files(dir).unwrap();
+    files.values().any(|bytes| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
 }
 
 /// The envelopes in a body.

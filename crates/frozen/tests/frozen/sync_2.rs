@@ -3,10 +3,10 @@
 use cellsync_cloud::Tuning;
 use cellsync_frozen::story::{CONFIRMED, PENDING, lent};
 use cellsync_protocol::v2::upload_stream::Heartbeat;
-use cellsync_protocol::v2::{self, Poll, PollReply, Standing, UploadReply, Witness};
+use cellsync_protocol::v2::{self, Poll, PollReply, Standing, UploadHead, UploadReply, Witness};
 use cellsync_protocol::{Deferred, Kind, open};
 
-use super::{LENT, RELEASE};
+use super::{BUILD, LENT, RELEASE};
 use crate::*;
 
 /// What a reply says. Format 2 may gain fields, so recorded bytes themselves can't be compared.
@@ -44,8 +44,8 @@ impl Meaning {
         } else if Kind::ReceiptsV2.is_kind_of(message) {
             let mut page: v2::ReceiptPage = v2::open(message).unwrap();
             for receipt in &mut page.receipts {
-                // The recorded releases skip this field.
-                if let v2::Receipt::Winner { check, .. } = receipt {
+                // That release skips this field.
+                if let ("0.4.0", v2::Receipt::Winner { check, .. }) = (BUILD, receipt) {
                     *check = None;
                 }
             }
@@ -65,6 +65,11 @@ impl Meaning {
 /// The story's cloud, once it has given each recorded request a reply that means what it did then.
 async fn replayed(story: Release, tuning: Tuning) -> Cloud {
     let cloud = Cloud::start(read_files(&story.path("store")).unwrap(), tuning, 8).await.unwrap();
+    replay(story, &cloud).await;
+    cloud
+}
+
+pub(super) async fn replay(story: Release, cloud: &Cloud) {
     // Each slot has a random nonce, so a witness from the recorded run would close this cloud.
     // A tablet returns the witnesses that it was given, and so must the replay.
     let (mut given_then, mut given_now) = (Vec::new(), Vec::<Witness>::new());
@@ -72,25 +77,46 @@ async fn replayed(story: Release, tuning: Tuning) -> Cloud {
     for exchange in story.recording() {
         tokio::time::sleep_until(start + exchange.sent_after).await;
         let mut request = exchange.request().unwrap();
-        if Kind::PollV2.is_kind_of(request.body()) {
-            let mut poll: Poll = v2::open(request.body()).unwrap();
-            for witness in &mut poll.witnesses {
-                if let Some(at) = given_then.iter().position(|given| given == witness) {
-                    witness.clone_from(&given_now[at]);
-                }
-            }
-            *request.body_mut() = v2::seal(&poll).into();
+        if exchange.path.ends_with("/poll") || exchange.path.ends_with("/upload") {
+            let renewed = |message| with_witnesses(message, &given_then, &given_now);
+            *request.body_mut() = messages(&exchange.request_body).flat_map(renewed).collect();
+            assert_eq!(request.body().len(), exchange.request_body.len(), "{}", exchange.path);
         }
         let reply = cloud.send(request).await.unwrap();
         assert_eq!(reply.status(), exchange.status, "{}: {reply:?}", exchange.path);
         assert_eq!(reply.headers()["content-type"], exchange.reply_headers["content-type"]);
+        if exchange.path.contains("/files") {
+            assert_eq!(reply.body(), &exchange.reply_body, "{}", exchange.path);
+            continue;
+        }
         let (then, now) = (Meaning::of(&exchange.reply_body), Meaning::of(reply.body()));
         assert_eq!(now.messages, then.messages, "{}", exchange.path);
         assert_eq!(now.witnesses.len(), then.witnesses.len(), "{}", exchange.path);
         given_then.extend(then.witnesses);
         given_now.extend(now.witnesses);
     }
-    cloud
+}
+
+/// A request's `message`, with the witnesses that were given `now` in place of those of `then`.
+fn with_witnesses(message: &[u8], then: &[Witness], now: &[Witness]) -> Vec<u8> {
+    let renew = |witnesses: &mut [Witness]| {
+        for witness in witnesses {
+            if let Some(at) = then.iter().position(|given| given == witness) {
+                witness.clone_from(&now[at]);
+            }
+        }
+    };
+    if let Ok(mut poll) = v2::open::<Poll>(message) {
+        renew(&mut poll.witnesses);
+        v2::seal(&poll)
+    } else if let Ok(mut head) = v2::open::<UploadHead>(message)
+        && !head.witnesses.is_empty()
+    {
+        renew(&mut head.witnesses);
+        v2::seal(&head)
+    } else {
+        message.to_vec()
+    }
 }
 
 #[test]

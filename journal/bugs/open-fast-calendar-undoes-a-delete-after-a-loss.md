@@ -18,4 +18,7 @@ The restored store is the same in both. The folders differ only in their stamps,
 The rule gets the second right, which needs no folder to be put back. `tests/faults/tablet/new_fast_folders_capture_beats_a_delete_after_a_lossy_restore.py` holds that. So this is one of the [calendars that leave no trace](calendars-that-leave-no-trace.md).
 It is not listed as a conflict, though both writes are in the log, as it looks like any offline write that beats the back office's.
 
+**Why it is not refused or listed.** A refusal would strand the capture in the second case, which is the common one. A list could name both cases, but the tablet would have to tell the cloud which writes it had dated by guess, and the cloud would need a second rule for conflicts.
+Restores are frozen, and the delete would be undone all the same.
+
 **Test,** expected to fail: `tests/faults/tablet/restored_fast_folders_capture_undoes_a_delete_after_a_lossy_restore.py`.

@@ -16,3 +16,11 @@ Nor is the call refused, since a revocation that got 503 must be asked again unt
 **Whether the information is gone.** It is. Only the lost store knew that the name was enrolled and wiped again, and the unknown token says only that one wipe had preceded it. That is as true of a replacement as of a second lost tablet.
 
 **Weighed, and not built.** A second kind of order could erase the downloaded records and keep every capture, which would lose nothing in either case. But a wipe that is repeated after a 503 would then cost a replacement its whole download, and a lost tablet would keep a week of captures.
+
+**An attempt to refute that.** A second reader noted that the operator knows how many wipes there were, and could give that count. That is so, but no option was added, as an enrolment between the wipes gives the cloud the same fact, and the warning asks for it.
+A count would also be the easier one to get wrong. A secret counts wiped tokens, and not wipes, so a wipe after two replaced tokens counts as three.
+
+Two ways that need nothing from the operator fail too.
+
+- Counting each wipe that has a new request id spares the retries of one command. It doesn't spare the command that is run again after a 503, which then erases the replacement's confirmed captures.
+- A third tablet's token shows that the second was wiped. But the restored store can't check an unknown token, so whoever has held any token could have a replacement wiped.

@@ -6,4 +6,7 @@
 
 **Lead.** Store the rehearsal's outcome, with the tablets' writes that it keeps, before the rollback is logged.
 
+**Why that was not built.** It is a new stored object, which collections, backups and restores would all have to know, and which 0.4.0's nodes would ignore. The wait costs time, and no answer is wrong.
+Nothing smaller passes the test. Keeping the commits on the second node too saves only its second pass, and one pass takes 125 reads in a row where the test allows 60. To refuse the reads would only turn a wait into an error.
+
 **Test.** `no_read_waits_for_a_rollback_whose_node_could_not_publish_it` is expected to fail.

@@ -279,11 +279,10 @@ The model excuses a failure only if the run had the fault that causes it. These 
 | A failed write, if the disk failed a call during it | Promise 1: "A call that failed may have saved its records or not" |
 | `DiskFull`, if the free space and the reserve together are too small for that write and the device's margins | Device format: a tablet whose disk is full "refuses adds" |
 | A storage error for a retry, if the tablet may have neither the capture nor its receipts | Promise 1 covers retries "while the tablet has those captures". [App guide](../docs/app-guide.md): "If only a sync can tell, as when the key's record is damaged, the call fails with a storage error" |
-| `Conflict` for a key that the tablet doesn't show, if it has no version of the region or has lost records to damage, has been told of that record, and has never been told of its end | App guide: "adding other content fails with `Conflict`". The guide says that of a record that the device has, and here it has only the receipt. [Taking the add would be worse](bugs/simulator-excuses.md). |
+| `Conflict` for a key that the tablet doesn't show, if it has no version of the region or has lost records of it to damage, has been told of that record, and has never been told of its end | App guide: "adding other content fails with `Conflict`". The guide says that of a record that the device has, and here it has only the receipt. [Taking the add would be worse](bugs/simulator-excuses.md). |
 | In an incomplete answer, the version's record in place of a capture that the tablet hasn't been able to read since it opened | Promise 2: it covers less "while a capture can't be read from the disk". The key may be in that file alone. |
 | The loss of an add in whose own entry the damage lay. After a flipped bit the tablet must report it. | The promises: "A capture whose only copy is destroyed before its upload is lost" |
 | An id that changes from one version to the next after a restore has lost writes to it, to the record of any tablet's write. Each version has one record, and none comes back. | The promises: "tablets send again the writes that they still have" |
-| A held capture that a rollback doesn't give back to a tablet that has been full, if it had ended a retention before the tablet heard of that | [Device format](../docs/device-format.md#the-path-of-a-write): "A tablet that is short of space keeps either for the week alone" |
 | A list whose last page fails while a capture is out of reach, or whose earlier page fails on a refused read or while a file is missing | Promise 2: it covers less "while a capture can't be read from the disk" |
 | An incomplete answer without some captures, once a fault has struck their index | Promise 2: "It covers less only during a first download, a wipe or a repair" |
 | One failure of a restore that a collection may have overtaken | The promises' first sentence: a fault "may cost time". [Operations](../docs/operations.md): "If it is interrupted, run it again." |

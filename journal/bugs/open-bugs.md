@@ -23,7 +23,8 @@
 
 Two limits on the codes that are scanned, in `crates/index/tests/search/{main,drift}.rs`, [apply to tighter clusters](../stopping-by-proof.md) than they did. They count work, which the new stop rule can't keep so low. Recall is still asserted on the old data.
 
-The simulator's workload accepts a `Conflict` that 0.3.0's didn't, if the tablet has had the record's receipt. [Four of its checks](simulator-excuses.md) were widened because they failed right answers, and an independent reader found two of those wider than their reasons.
+The simulator's workload accepts a `Conflict` that 0.3.0's didn't, if the tablet has had the record's receipt. [Four of its checks](simulator-excuses.md) were widened in 0.4.0 because they failed right answers. One has gone since, and two have been narrowed.
+It lets a tablet that lacks one of its regions become incomplete after any fault of its disk since the open, where the reason is a fault as it joins that region.
 It counts a capture's retention from its first upload, as 0.3.0's did, which could excuse a loss. [The simulator's note](../simulator.md) lists its other allowances.
 
 `95` now finds `PF:.95`, as in 0.3.0, where a test had forbidden that. The helper `has_capture` promotes with a cursor just after its capture, and so steps around [a limit of cursors](commands-cannot-promote-a-followed-capture.md).

@@ -79,3 +79,14 @@ Four checks were wrong.
 - Seed 403879: a rollback didn't give a held capture back to a full tablet, which had dropped the original a retention after its delete. It can't wait for news there, as the news may need that very space.
 - Seed 406470: damage had destroyed the back office's record in a replica, and the workload took its key for free. The tablet had the receipt, and rightly refused other content.
 - Seed 4110019, and 520732 with frequent failing reads: a tablet opened with an add whose only trace was in an unreadable file. Its incomplete answer had the named version's record of that id, which it couldn't know to hide. Its deletes must still hold.
+
+**A fifth reading** held those four against their reasons. A reader had found two of them too wide, but which two was not written down.
+
+| It allowed | Now | What that found |
+| --- | --- | --- |
+| Seed 403879: a full tablet could miss a held capture that a rollback gave back | removed, as the tablet now keeps that capture until it has been in step | nothing |
+| Seed 406470: a `Conflict` once any of the tablet's indexes had lost records | only if the damage was in that region's replica | nothing |
+| Seed 4110019: the version's record in place of any capture that was out of reach, if the tablet had opened in an outage | only for a capture that was out of reach at that open | nothing |
+
+The check of seed 401417 is as it was: it only tries an older rule first.
+The last two were narrowed on seeds 0 to 299, and on seeds 1,000 to 1,199 with damaged indexes and outages of the log made frequent. Each had shown in only one seed of thousands, so a longer run may yet show a case that they must allow.

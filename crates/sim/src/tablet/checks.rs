@@ -266,8 +266,10 @@ impl Tablet {
         let (missed, keeps_writes) = (self.missed_captures(), self.keeps_writes());
         ensure!(*complete || !self.was_complete || may_lack_some, "{name} has become incomplete");
         self.was_complete = *complete && !is_in_repair;
-        self.has_lost_records &= !*complete;
+        self.lost_records_in.retain(|_| !*complete);
         let has_read_error = self.has_read_error_struck();
+        let mut unread = &missed & &self.missed_at_open;
+        unread.retain(|_| self.has_opened_in_outage);
         for (&region, seen) in &contents {
             let mut model = self.world.model(region);
             let acknowledged = self.acknowledged.entry(region.to_owned()).or_default();
@@ -283,8 +285,7 @@ impl Tablet {
             let own_index = Path::new(INDEX_FOLDER).join(region).join("own");
             let lacks_index =
                 has_read_error || self.damaged_indexes.iter().any(|it| own_index.starts_with(it));
-            let unread = if self.has_opened_in_outage { &missed } else { &BTreeSet::new() };
-            let saw_some = || model.saw_some(name, *acknowledged, seen, &doubtful, unread);
+            let saw_some = || model.saw_some(name, *acknowledged, seen, &doubtful, &unread);
             match whole_version {
                 Some(version) => model.saw_all(Some(name), version, seen, &doubtful),
                 None if lacks_index => saw_some(),

@@ -55,8 +55,8 @@ pub(crate) struct Tablet {
     damaged_indexes: BTreeSet<PathBuf>,
     /// Whether a fault that has really struck them since may have hit a record.
     has_damaged_records: bool,
-    /// A check has met such damage, and no answer has been complete since.
-    has_lost_records: bool,
+    /// The folders in which a check has met such damage, if no answer has been complete since.
+    lost_records_in: BTreeSet<PathBuf>,
     /// The files of records that have had a bad sector. Each open meets that again, until a change
     /// of the index has given the file up.
     bad_record_files: BTreeSet<PathBuf>,
@@ -66,6 +66,8 @@ pub(crate) struct Tablet {
     may_miss_log: bool,
     /// That outage was under way when it opened, so it may not know the keys that it lacks.
     has_opened_in_outage: bool,
+    /// The captures that were out of reach then.
+    missed_at_open: BTreeSet<Tag>,
     /// The captures that have been out of reach since it last read its whole log.
     missed: BTreeSet<Tag>,
     pub token: String,
@@ -139,12 +141,13 @@ impl Tablet {
             acknowledged: BTreeMap::new(),
             damaged_indexes: BTreeSet::new(),
             has_damaged_records: false,
-            has_lost_records: false,
+            lost_records_in: BTreeSet::new(),
             bad_record_files: BTreeSet::new(),
             log_damage: None,
             outage: None,
             may_miss_log: false,
             has_opened_in_outage: false,
+            missed_at_open: BTreeSet::new(),
             missed: BTreeSet::new(),
             token,
             revoked_at: None,
@@ -246,6 +249,7 @@ impl Tablet {
         self.faults_at_open = self.disk.counters().faults;
         self.has_synced = false;
         self.has_opened_in_outage = self.may_miss_log;
+        self.missed_at_open = self.missed_captures();
         // It names no version until it has the receipts of any adds that it finds later.
         self.was_complete &= !self.may_miss_log;
         self.seed(&engine).unwrap_or_else(|error| sim.fail(error));

@@ -1,12 +1,13 @@
 //! What a tablet's app does.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::Error::Damaged;
 use cellsync::{Capture, Engine, ErrorKind};
 
-use super::faults::PAGE_BYTES;
+use super::faults::{INDEX_FOLDER, PAGE_BYTES};
 use super::outages::Outage;
 use super::{RESERVE_BYTES, Tablet};
 use crate::admin::Admin;
@@ -194,7 +195,9 @@ impl Tablet {
                 && model.saw_some(&self.name, acknowledged, &record, &[].into(), &[].into()).is_ok()
         };
         let status = engine.status();
-        let has_lost_records = !status.complete && self.has_lost_records;
+        let replica = Path::new(INDEX_FOLDER).join(home).join("replica");
+        let has_lost_records =
+            !status.complete && self.lost_records_in.iter().any(|it| replica.starts_with(it));
         (has_lost_records || !status.versions.contains_key(home))
             && model.has_only_admin_writes(id)
             && model.tags_of(id).into_iter().any(may_stand)
@@ -291,8 +294,10 @@ impl Tablet {
         self.finish_upkeep(engine)?;
         self.was_complete &= !self.may_have_index_damage() && !self.may_miss_log;
         if !matches!(self.outage, Some(Outage::LooseContact)) {
-            self.damaged_indexes.clear();
-            self.has_lost_records |= std::mem::take(&mut self.has_damaged_records);
+            let damaged = std::mem::take(&mut self.damaged_indexes);
+            if std::mem::take(&mut self.has_damaged_records) {
+                self.lost_records_in.extend(damaged);
+            }
         }
         self.may_miss_log = self.has_unreadable_log();
         self.missed.retain(|_| self.may_miss_log);

@@ -20,7 +20,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [Open bugs](open-bugs.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
-- [A backup lacks the copies of floors](open-backup-lacks-copies-of-floors.md)
 - [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
@@ -565,6 +564,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A node once stopped publishing an import](publication-that-stopped.md)
 - [A read got 500 for a blob that the node was about to make again](read-of-a-mendable-blob.md)
 - [A repair brought erased records back in silence](repair-brought-back-erased-records.md)
+- [A backup lacked the copies of floors](backup-lacked-copies-of-floors.md)
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
 - [Seconds of false 404s had sound blobs given up](sound-blobs-given-up-after-404s.md)
 

@@ -85,6 +85,8 @@ TABLETS = {
 
 
 class Run:
+    tablets, checkers = TABLETS, ("check.py", "doctor.py")
+
     def __init__(self, binary, folder, seconds, seed):
         self.folder, self.seconds, self.began = folder, seconds, now()
         self.disk, self.logs = folder / "disk", folder / "logs"
@@ -107,14 +109,14 @@ class Run:
             "config", "test", regions=REGIONS, nodes=list(self.nodes), seed=seed, cores=CORES
         )
         self.net = Net(self.nodes, self.history)
-        for slot, (name, tablet) in enumerate(TABLETS.items()):
+        for slot, (name, tablet) in enumerate(self.tablets.items()):
             self.declare(
                 name,
                 **{"jobs": APP, "pause": 0.15}
                 | ({"slot": slot} if name != "idle" else {})
                 | tablet,
             )
-        self.clients = Clients(self.config, self.logs)
+        self.clients = self.start_clients()
         self.watcher = multiprocessing.get_context("fork").Process(
             target=watch_machine, args=(self.history, self.disk), daemon=True
         )
@@ -127,7 +129,10 @@ class Run:
             [],
             itertools.count(),
         )
-        self.lasting, self.tokens, self.crowd = list(TABLETS), [], []
+        self.lasting, self.tokens, self.crowd = list(self.tablets), [], []
+
+    def start_clients(self):
+        return Clients(self.config, self.logs)
 
     def say(self, phase):
         print(f"{now() - self.began:4.0f} s  {phase}", flush=True)
@@ -912,6 +917,12 @@ class Run:
         self.restore()
         self.say("all must converge again")
         self.audit("last")
+        self.inspect_disks()
+        self.say("a store whose versions repeat")
+        self.fork()
+        self.read_logs()
+
+    def inspect_disks(self):
         self.clients.close("reads")
         self.together(
             [(self.inspect_folder, name) for name in self.lasting]
@@ -923,9 +934,9 @@ class Run:
                 )
             ]
         )
-        [me.head(region, insist=True) for region in REGIONS]
-        self.say("a store whose versions repeat")
-        self.fork()
+        [self.me.head(region, insist=True) for region in REGIONS]
+
+    def read_logs(self):
         logs = {path.name: path.read_text(errors="replace") for path in self.logs.glob("*.log")}
         self.history.write(
             "logs",
@@ -949,12 +960,12 @@ class Run:
         shutil.rmtree(self.disk, ignore_errors=True) if "KEEP" not in os.environ else None
 
 
-def main(binary, folder, seconds="110", seed="1"):
+def main(binary, folder, seconds="110", seed="1", kind=Run):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     resource.setrlimit(
         resource.RLIMIT_NOFILE, (min(resource.getrlimit(resource.RLIMIT_NOFILE)[1], 65536),) * 2
     )
-    run = Run(str(Path(binary).resolve()), Path(folder).resolve(), float(seconds), int(seed))
+    run = kind(str(Path(binary).resolve()), Path(folder).resolve(), float(seconds), int(seed))
     try:
         guarded(run.history, run.play)
     finally:
@@ -966,13 +977,13 @@ def main(binary, folder, seconds="110", seed="1"):
             stdout=subprocess.PIPE,
             text=True,
         )
-        for name in ("check.py", "doctor.py")
+        for name in run.checkers
     ]
     report = "".join(script.communicate()[0] for script in scripts)
     (run.folder / "report.txt").write_text(report)
     print(report, end="")
     run.say("done")
-    return 1 if scripts[0].returncode else 2 if scripts[1].returncode else 0
+    return scripts[0].returncode or (2 if scripts[-1].returncode else 0)
 
 
 if __name__ == "__main__":

@@ -17,6 +17,7 @@ class Machine:
         self.config, self.history, self.net = config, history, net
         self.disk, self.logs = folder / "disk", folder / "logs"
         self.store, self.processes, self.tokens, self.closed = self.disk / "store", {}, {}, False
+        self.binaries = {}  # of the processes that run another release than the rest
         self.env = {
             name: value for name, value in os.environ.items() if not name.startswith("CELLSYNC_")
         }
@@ -40,7 +41,7 @@ class Machine:
                 "--tls-name",
                 "localhost",
             ]
-            args += ["--advertise", f"https://localhost:{me['front']}"]
+            args += ["--advertise", f"https://localhost:{me['front']}", *me.get("flags", [])]
         else:
             me = self.config["tablets"][name]
             ports = (
@@ -56,7 +57,8 @@ class Machine:
             ]
             args += ["--cloud", ",".join(f"https://localhost:{port}" for port in ports)]
             env["CELLSYNC_TOKEN"] = self.tokens[me.get("device", name)]
-        command = [self.config["binary"], *args, "--listen", f"127.0.0.1:{me['port']}", *flags]
+        binary = self.binaries.get(name, self.config["binary"])
+        command = [binary, *args, "--listen", f"127.0.0.1:{me['port']}", *flags]
         self.note("start", name)
         with open(self.logs / f"{name}.log", "ab") as log:  # noqa: PTH123
             process = subprocess.Popen(

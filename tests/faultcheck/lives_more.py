@@ -28,6 +28,7 @@ class Cloud(lives.Cloud):
 
     def play(self):
         self.env["CELLSYNC_C_LIB"] = os.environ["CELLSYNC_C_LIB"]
+        self.env["PYTHONPATH"] = os.environ.get("PYTHONPATH", "")  # if the package isn't installed
         self.env["OPENBLAS_NUM_THREADS"] = "1"
         process, self.proxy = nginx(self.disk, [node.port for node in self.nodes])
         try:

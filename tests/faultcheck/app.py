@@ -22,6 +22,12 @@ OPTIONS = {
 }
 
 
+def fields(thing):
+    return {
+        name: getattr(thing, name) for name in dir(thing) if name[0] != "_" and name != "vector"
+    }
+
+
 def in_python():
     import cellsync
 
@@ -34,11 +40,6 @@ def in_python():
         "SyncTimeoutError": 504,
         "SyncStoppedError": 504,
     }
-
-    def fields(thing):
-        return {
-            name: getattr(thing, name) for name in dir(thing) if name[0] != "_" and name != "vector"
-        }
 
     def search(vector, **more):
         f = device.search(vector, **more)
@@ -113,7 +114,9 @@ class Handler(BaseHTTPRequestHandler):
         status, answer = CALL(self.path.rpartition("/")[2], body)
         (
             self.send_response(status),
-            self.send_header("Content-Length", len(data := json.dumps(answer).encode())),
+            self.send_header(
+                "Content-Length", len(data := json.dumps(answer, default=fields).encode())
+            ),
             self.end_headers(),
         )
         self.wfile.write(data)

@@ -252,10 +252,13 @@ class Files(local.Run):
             self.machine.start(name), me.sync(name)
 
     def settle(self, me, name):
-        """A tablet that syncs by itself must send its files unasked."""
+        """A tablet that syncs by itself must send its files unasked. No speed is promised, so it
+        has two minutes for each."""
         if name != "f3":
-            deadline = now() + 120
-            while (me.status_of(name) or {}).get("pending_files") and now() < deadline:
+            first_seen = {}  # of each size of its backlog
+            while left := (me.status_of(name) or {}).get("pending_files"):
+                if now() > first_seen.setdefault(left, now()) + 120:
+                    break
                 time.sleep(0.5)
             me.status_of(name, unasked=True)
         me.sync_files(name, 120, last=True)

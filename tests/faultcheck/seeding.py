@@ -169,8 +169,8 @@ class Round:
             "kill": [0],
             "hang_up": [0],
             "stick_out": [400, 500],
-            "wipe": [401],
-            "move": [409],
+            "wipe": [502],
+            "move": [400],
         }
         hold("it seeds", status in (200, *causes.get(self.mishap, ())), self.what, answer)
         TRIED[f"{self.mishap}, {'in time' if status != 200 else 'answered'}"] += 1

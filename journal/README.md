@@ -198,6 +198,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [where-the-fleets-time-goes](where-the-fleets-time-goes.md) | Where the fleet's time goes, at full size. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in the main job. |
 | [promise-check-after-0-3-0](promise-check-after-0-3-0.md) | What an independent check of the promises found before 0.4.0. |
+| [promise-check-of-0-5-0](promise-check-of-0-5-0.md) | What 0.5.0 promises anew, changes and withdraws, and what an independent check found. |
 | [what-0-4-0-left](what-0-4-0-left.md) | What 0.4.0 fixed, and what it left. |
 | [earlier-figures](earlier-figures.md) | Measurements of earlier code. |
 

@@ -27,7 +27,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
-- [A lost tablet that syncs just after its replacement can win](open-lost-tablet-syncs-just-after-its-replacement.md)
+- [Searches take seconds after a folder is put back](open-searches-read-the-log-after-a-folder-is-put-back.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
 - [Resends undo the writes of a rebooted snapshot from before the nodes' upgrade](open-old-nodes-rebooted-snapshot.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
@@ -47,6 +47,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Ordering writes under wrong clocks
 
+- [A lost tablet won if it synced just after its replacement](lost-tablet-syncs-just-after-its-replacement.md)
 - [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
 - [An admin write ended captures that waited behind another region's](admin-write-and-another-regions-adds.md)
 - [An admin write ended captures that the cloud had never seen](admin-write-over-a-backlog.md)

@@ -57,7 +57,7 @@ impl Engine {
     /// See [`crate::Device::sync_files`].
     pub async fn sync_files(&self, options: SyncOptions) -> Result<Status> {
         let Some(files) = &self.file_syncer else { return self.sync(options).await };
-        self.offload(|core| core.files.load()).await?;
+        self.offload(|core| core.files.load().and_then(|()| core.files.load_outbox())).await?;
         files.sync(&options, |rest| async { Box::pin(self.sync(rest)).await.map(drop) }).await?;
         Ok(self.status())
     }

@@ -41,11 +41,16 @@ impl Files {
         self.root.join(OUT).join(entry_of(file))
     }
 
-    pub(super) fn load_outbox(&self) -> Result<()> {
+    /// Queues the files that aren't queued yet, such as those that were away for a while.
+    pub fn load_outbox(&self) -> Result<()> {
         let _changing = self.outbox.lock();
         let files = self.list(OUT)?.into_iter().filter_map(|entry| parse_entry(&entry));
         let mut queue = self.queues.outgoing.lock();
-        files.for_each(|file| queue.push_back(file));
+        for file in files {
+            if !queue.contains(&file) {
+                queue.push_back(file);
+            }
+        }
         Ok(())
     }
 
@@ -102,6 +107,13 @@ impl Files {
         match read(&*self.disk, &path, file.0)? {
             Reading::Sound(bytes) => Ok(Some(bytes)),
             Reading::Damaged => Err(Error::Damaged(describe_damage(&path))),
+            // Its volume may be away. Only a file that is gone from its folder was removed on purpose.
+            Reading::Missing if if_found(self.disk.list(&self.root.join(OUT)))?.is_none() => {
+                Err(Error::Damaged(format!(
+                    "the folder of {} is missing: put it back, or make it anew to give its files up",
+                    path.display()
+                )))
+            }
             Reading::Missing => {
                 self.queues.outgoing.lock().remove(file);
                 Ok(None)

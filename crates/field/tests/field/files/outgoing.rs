@@ -217,6 +217,30 @@ async fn a_damaged_outgoing_file_is_reported_and_kept_and_holds_up_no_other() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_stays_pending_while_its_folder_is_away_and_is_sent_once_that_is_back() {
+    for reopens in [false, true] {
+        let (site, _) = site_with_files("hold").await;
+        let mut tablet = site.tablet().await;
+        let name = tablet.engine.put_file(b"a fault").unwrap();
+        let (folder, aside) = (Path::new("/tablet/files/out"), Path::new("/tablet/aside"));
+        let path = folder.join(format!("{name}.r.out"));
+        tablet.disk.rename(&path, aside).unwrap();
+        tablet.disk.remove_dir_all(folder).unwrap();
+        if reopens {
+            tablet = tablet.restart(|_, _| {});
+        } else {
+            tablet.try_sync_files(MINUTE).await.expect_err("the file passes for confirmed");
+            let status = tablet.engine.status();
+            assert!(status.pending_files == 1 && status.last_error.unwrap().contains("missing"));
+        }
+        tablet.disk.create_dir_all(folder).unwrap();
+        tablet.disk.rename(aside, &path).unwrap();
+        assert_eq!(tablet.sync_files().await.last_error, None);
+        assert!(site.file("r", &name).await.is_some(), "{reopens}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_file_goes_to_the_region_that_it_was_saved_in_though_its_tablet_has_moved() {
     let (site, _) = site_with_files("share").await;
     site.insert("s", 50..60).await;

@@ -1,8 +1,8 @@
 """A tablet has no seat, and an appointment in 60 s. One of its deletes meets a single 502.
 
 That delete once waited out the appointment, though deletes need no seat. A gate before a real node
-plays the refusals. CASE=503 adds Retry-After. With OPENS=200 it still fails, as the tablet can't
-announce all its streams at once.
+plays the refusals. CASE=503 adds Retry-After. With OPENS=200 the tablet can't announce all its
+streams at once.
 
 Right: each delete is logged within seconds.
 """

@@ -1,7 +1,7 @@
 //! The back office writes after a short sync has sent a tablet's deletes ahead of its older adds.
 
 use super::*;
-use crate::link::{Delivery, carries_writes};
+use crate::link::{Delivery, carries_writes, has_captures, no_seat};
 
 /// Syncs until the first upload, which has the deletes.
 async fn send_deletes(tablet: &Tablet) {
@@ -61,4 +61,44 @@ async fn a_regions_deletion_spares_the_captures_that_come_later_but_not_a_delete
         promote(&site, &["t/100", "t/101", "t/102"]).await;
         assert_eq!(site.call("GET", "regions/r", Value::Null).await["count"], 2, "{mode}");
     }
+}
+
+/// A tablet with no seat adds in each of many `opens`, is moved, and sends a delete ahead of its adds.
+async fn admin_delete_after_a_move(opens: u64) {
+    let site = Site::new("share").await;
+    site.insert("s", [50]).await;
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    tablet.link.intercept(|request| match has_captures(request.body()) {
+        true => no_seat(),
+        false => Delivery::Passes,
+    });
+    for number in 100..100 + opens {
+        tablet.add([number]);
+        tablet = tablet.restart(|_, _| {});
+    }
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    tablet.try_sync(20 * SECOND).await.unwrap_err();
+    let tablet = tablet.restart(|_, _| {});
+    tablet.add([500, 501]);
+    tablet.engine.delete(&["t/501"]).unwrap();
+    tablet.try_sync(10 * SECOND).await.unwrap_err();
+    assert_eq!(tablet.engine.status().pending, opens + 2, "the delete waits");
+
+    site.call("POST", "regions/s/changes", json!({"delete": ["t/500"]})).await;
+    tablet.link.heal();
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([500]), "the admin delete has ended an unsent capture");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_admin_delete_loses_to_an_unsent_capture_though_ten_opens_came_before_a_move() {
+    admin_delete_after_a_move(10).await;
+}
+
+/// See journal/bugs/open-new-region-awaits-no-add.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the admin delete has ended an unsent capture")]
+async fn an_admin_delete_loses_to_an_unsent_capture_though_130_opens_came_before_a_move() {
+    admin_delete_after_a_move(130).await;
 }

@@ -113,4 +113,4 @@ It follows that an app which keeps every core busy delays its own syncs.
 | `app.py` | It couldn't send a Python status that lists a conflict, so such a sync seemed to fail. | It sends each object's fields. |
 | `lives_more.py` | Its Python tablets found the package only if that was installed. | They get `PYTHONPATH`. |
 | `seeding.py` | Its first draft guessed the codes of refusals, which no document gives. | A wiped tablet answers 502, and a pulled stick 400 or 500. |
-| `files.py` | Its first draft gave a whole backlog 120 s, and one file of 84 was left then. No speed is promised, and after each cut a file is paced at 160 kbps, at which those would take about 270 s. | Each file has 120 s. That is looser, and nobody else has checked the change. |
+| `files.py` | Its first draft gave a whole backlog 120 s, and one file of 84 was left then. No speed is promised, and after each cut a file is paced at 160 kbps, at which those would take about 270 s. | The backlog has 120 s and 2.9 s for each file, and none may take over 120 s. A second reader found the first limit unsound too: two more runs took 70 s and 108 s for 68 and 93 files, mostly in pauses of 12 to 30 s after cuts, which an idle machine has as well. A second draft gave each file 120 s, which was hours in all. |

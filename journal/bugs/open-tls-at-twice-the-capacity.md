@@ -9,3 +9,5 @@ A tablet of 0.4.0 costs more, as it probes while it waits and takes each refusal
 **Leads.** Make a survey and a first poll cheaper. Give the appointment in the survey's reply, which saves a refused upload. Keep a waiting tablet from giving up its hello every 5 to 10 s.
 
 **Test,** expected to fail: `nine_tenths_of_the_capacity_is_confirmed_after_a_minute_of_costly_arrivals`, in the model of seats. No test has tablets of 0.4.0.
+
+**An earlier test** expected a busy node to spend no handshake at once on a tablet. That now holds, and `a_busy_node_has_the_handshakes_of_tablets_wait_and_not_those_of_nodes` asserts it.

@@ -18,6 +18,7 @@ from workload import Actor
 
 MODES = {"north": "share", "south": "hold"}
 SIZES = (9, 4096, 4097, 20_000, 58_000, 58_000, 58_000, 256 << 10)
+SECONDS_A_FILE = sum(SIZES) / len(SIZES) / 20_000  # at 160 kbps
 BATCH, SMALL_CACHE_MB = 12, 1
 FAST, FLAKY = [4_000_000, 3_000_000], [1_000_000, 500_000]
 TABLETS = {
@@ -252,12 +253,13 @@ class Files(local.Run):
             self.machine.start(name), me.sync(name)
 
     def settle(self, me, name):
-        """A tablet that syncs by itself must send its files unasked. No speed is promised, so it
-        has two minutes for each."""
+        """A tablet that syncs by itself must send its files unasked. It has two minutes, as it
+        pauses after each cut, and the time that its backlog takes at the pace that follows one."""
         if name != "f3":
-            first_seen = {}  # of each size of its backlog
+            began, first_seen = now(), {}  # of each size of its backlog
             while left := (me.status_of(name) or {}).get("pending_files"):
-                if now() > first_seen.setdefault(left, now()) + 120:
+                stuck_since = first_seen.setdefault(left, now())
+                if now() > min(stuck_since, began + max(first_seen) * SECONDS_A_FILE) + 120:
                     break
                 time.sleep(0.5)
             me.status_of(name, unasked=True)

@@ -167,6 +167,13 @@ fn a_plan_is_the_cheapest_test_for_its_open_rows() {
             };
             Vec::from_iter((0..BINS as u8).map(by_bin))
         });
+        for (bin, open) in (0..BINS).flat_map(|bin| [1.0, 0.25, 0.0].map(|open| (bin, open))) {
+            let cost = |choice: usize| {
+                f32::from(CHOICES[choice]) + 2.0 * open * LINE_ROWS as f32 * passing[choice][bin]
+            };
+            let cheapest = (0..16).map(cost).fold(f32::MAX, f32::min);
+            assert!((table.least_cost(bin as u8, open) - cheapest).abs() < 1.5, "{width}, {bin}");
+        }
         for round in 0..200 {
             let least = rng.random_range(0..BINS as u8);
             let bins = [(); 16].map(|()| rng.random_range(least..BINS as u8));

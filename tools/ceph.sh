@@ -34,8 +34,12 @@ install() {
     rm -r "$programs/debs" "$programs/usr/share"
 }
 
-free_port() {
-    python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])'
+# Below the ports that the kernel hands out, as it might do so before a daemon has taken its own.
+two_free_ports() {
+    local port
+    for port in $(shuf --input-range 10000-19999 --head-count 10); do
+        python3 -c "import socket; socket.create_server(('127.0.0.1', $port)); print($port)" 2>/dev/null || true
+    done | sed -n 1,2p | paste --serial --delimiters ' '
 }
 
 address_of() {
@@ -204,7 +208,7 @@ prepare() {
         monitor_port=3300 s3_port=7480 secret=${AWS_SECRET_ACCESS_KEY:?must be the same on every host}
     else
         [[ -s $data/chosen ]] ||
-            (umask 077 && echo "$(free_port) $(free_port) $(</proc/sys/kernel/random/uuid)" >"$data/chosen")
+            (umask 077 && echo "$(two_free_ports) $(</proc/sys/kernel/random/uuid)" >"$data/chosen")
         read -r monitor_port s3_port secret <"$data/chosen"
     fi
     address=$(address_of "${CEPH_GATEWAY_HOST:-127.0.0.1}")

@@ -20,7 +20,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [Open bugs](open-bugs.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
-- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
@@ -759,6 +758,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Overload, health and failover of nodes
 
+- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [A node that was far behind a log never caught up](catching-up-was-dropped.md)
 - [Checks of health misjudged an import's parts](checks-of-health-misjudged-uploads.md)
 - [A writer that lost its races gained more rivals](contention-drew-more-writers.md)

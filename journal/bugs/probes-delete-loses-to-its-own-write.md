@@ -16,6 +16,8 @@ My first guess was two deletes that race, and a test of that passed without any 
 
 **Fix.** The store repeats a delete up to four times if a key of it was refused. CI now also ends with the last lines of each check that failed, so that they outlast a cut log.
 
+One of 33 further starts of Ceph failed for another reason: `tools/ceph.sh` had drawn one port for two daemons. It now draws two different ones, below those that the kernel hands out.
+
 **Test.** `a_delete_succeeds_though_a_copy_of_the_objects_write_is_under_way`, which fails on Ceph without the fix.
 
 **Cost.** A delete that is refused for good fails 0.75 s later.

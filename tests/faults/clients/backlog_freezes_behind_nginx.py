@@ -16,7 +16,6 @@ With CONTROL=1 the tablets reach the node with no proxy.
 import itertools
 import os
 import re
-import socket
 import subprocess
 import sys
 import time
@@ -24,6 +23,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import node_on, staged, vectors
+from rig import reserve_port
 
 import cellsync
 
@@ -36,8 +36,7 @@ def start_nginx(rig, node):
     folders = "".join(
         f"{kind}_temp_path {kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
     )
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_port()
     (rig.dir / "nginx.conf").write_text(
         f"daemon off; master_process off; pid nginx.pid; events {{}} http "
         f"{{ {folders} access_log off;"

@@ -12,7 +12,6 @@ With CONTROL=1 the bucket takes 150 ms.
 
 import os
 import re
-import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +19,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from bucket import staged, tls_node, vectors
+from rig import reserve_port
 
 import cellsync
 
@@ -28,8 +28,7 @@ CAPTURES, LIMIT_S = 500, 60
 
 
 def start_haproxy(rig, nodes):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    port = reserve_port()
     manual = re.search(r"```haproxy\n(.*?)```", Path("docs/capacity.md").read_text(), re.S)[1]
     lines = [line for line in manual.splitlines() if not re.match(r"\s*(bind|server) ", line)]
     lines += [

@@ -81,7 +81,7 @@ async fn a_delete_arrives_within_fifteen_seconds_of_the_silent_loss_of_the_node_
             assert!(lost.elapsed() < 15 * SECOND, "{number}");
             sleep(SECOND / 20).await;
         }
-        // A tablet that has missed a first zero expects none until a poll has begun its reply in time.
+        // So that the next hold is not the second in a row to miss its first zero.
         sleep(11 * SECOND).await;
         site.insert("r", [1000 + number]).await;
     }
@@ -108,6 +108,25 @@ async fn a_delete_arrives_as_soon_after_each_loss_though_the_region_is_too_busy_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_arrives_as_soon_if_the_next_node_is_lost_before_its_first_zero_too() {
+    for (regions, between_zeros) in [(&["r"][..], 10 * SECOND), (&["r", "s"], 25 * SECOND)] {
+        let site = Site::new("hold").await;
+        site.insert("s", 200..210).await;
+        let tablet = online(&site, regions, |_| {}).await;
+        for (number, region) in (1000..).zip(regions) {
+            site.insert(region, [number]).await;
+        }
+        sleep(3 * SECOND).await;
+        tablet.link.lose_connections();
+        sleep(between_zeros + 5 * SECOND).await;
+        tablet.link.lose_connections();
+        site.delete(&["r0"]).await;
+        sleep(between_zeros + 5 * SECOND).await;
+        assert!(!tablet.found().contains(&0), "{regions:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn bursts_of_changes_behind_a_proxy_that_buffers_cost_no_connections() {
     let site = Site::new("hold").await;
     let buffer = |tablet: &Tablet| *tablet.link.buffering_limit.lock() = Some(60 * MINUTE);
@@ -122,7 +141,7 @@ async fn bursts_of_changes_behind_a_proxy_that_buffers_cost_no_connections() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_sends_its_zeros_less_often_costs_one_more_poll() {
+async fn a_node_that_sends_its_zeros_less_often_costs_no_more_polls_after_a_minute() {
     let site = Site::new("hold").await;
     let as_of_0_4_0 = |tablet: &Tablet| {
         tablet.link.intercept(|request| {

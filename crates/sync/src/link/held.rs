@@ -14,6 +14,9 @@ use crate::reply::{Held, Reply};
 const LATE_ZERO: Duration = Duration::from_millis(2500);
 /// How long a path that has kept its zeros back is taken to go on doing so.
 const LACK_LASTS: Duration = Duration::from_secs(600);
+/// After so many holds in a row have missed their first zero, none is expected. With one, the loss of a
+/// region's next writer would go unseen for a minute. Each more costs a path with no zeros a handshake.
+const MOST_MISSES: u32 = 2;
 
 /// What a poll asks of the cloud, if that should wait for a change.
 #[derive(Clone, Copy, Debug)]
@@ -38,11 +41,13 @@ impl Link {
             true => keep_alive + patience,
             false => keep_alive + LATE_ZERO,
         };
-        let expects_zeros = self.gets_zeros.load(Relaxed);
+        let misses = self.missed_zeros.load(Relaxed);
+        let expects_zeros = misses < MOST_MISSES;
         let reply = timeout(silence(expects_zeros), self.send(url, request)).await;
-        // A proxy that buffers and a node of 0.4.0 look like a lost node, but only once.
+        // A proxy that buffers and a node of 0.4.0 look like a lost node, but every time.
         let Ok(reply) = reply else {
-            self.gets_zeros.store(false, Relaxed);
+            // The polls of several regions that miss theirs together count once.
+            self.missed_zeros.fetch_max(MOST_MISSES.min(misses + 1), Relaxed);
             return Err(Failure::Stalled);
         };
         let reply = reply?;
@@ -52,10 +57,12 @@ impl Link {
         if sent.elapsed() < silence(true) {
             // A busy region's polls end before their first zero, so the lack of one shows nothing.
             lacked.take_if(|then| has_zeros || then.elapsed() > LACK_LASTS);
-            self.gets_zeros.fetch_or(lacked.is_none(), Relaxed);
+            if lacked.is_none() {
+                self.missed_zeros.store(0, Relaxed);
+            }
         } else if !expects_zeros {
             *lacked = Some(Instant::now());
-            self.gets_zeros.store(false, Relaxed);
+            self.missed_zeros.store(MOST_MISSES, Relaxed);
         }
         let held = Held { until: sent + length, silence: silence(has_zeros) };
         Ok(Reply::new(reply, patience, Some(held)))

@@ -24,6 +24,8 @@ _ERRORS = {
     413: InvalidError,
 }
 _TRANSIENT = (429, 502, 503, 504)
+# OpenSSL's codes for a chain that ends in an unknown root, or in no root.
+_UNKNOWN_AUTHORITY = (19, 20)
 _ATTEMPTS = 8
 _CONNECT_S = 5.0
 _SMALL_BODY_BYTES = 16 << 10
@@ -155,6 +157,9 @@ class Connection:
             path += ("&" if "?" in path else "?") + urlencode({"model": self._model})
         pauses = [0.05 * 2**attempt for attempt in range(_ATTEMPTS - 1)]
         silence_s = _FIRST_STREAM_SILENCE_S if stream else _FIRST_SILENCE_S
+        # The last URL that is tried may be down, while another has shown what is wrong.
+        refusal: tuple[int, urllib3.BaseHTTPResponse] | None = None
+        failure: urllib3.exceptions.HTTPError | None = None
         while True:
             url, turn = f"{self.url}/v1/{path}", self._turn
             read_s = min(silence_s, self._timeout_s) if pauses else self._timeout_s
@@ -181,15 +186,34 @@ class Connection:
                 if response.status not in _TRANSIENT or not pauses:
                     return response
                 response.drain_conn()
+                refusal = turn, response
                 asked = urllib3.Retry().get_retry_after(response) or 0
             except urllib3.exceptions.HTTPError as error:
+                if not _is_of_dead_node(error):
+                    refusal, failure = None, error
+                if refusal and not pauses:
+                    self._turn, response = refusal
+                    return response
                 if not pauses:
-                    raise CloudError(f"cannot reach the cloud: {error}") from error
+                    cause = failure or error
+                    raise CloudError(f"cannot reach the cloud: {cause}{_remedy(cause)}") from cause
                 if _is_silence(error):
                     silence_s *= 2  # So that a cloud which is only slow gets its time.
                 asked = 0
             self._turn = turn + 1
             time.sleep(max(pauses.pop(0), asked))
+
+
+def _is_of_dead_node(error: urllib3.exceptions.HTTPError) -> bool:
+    """Whether no connection was made, so that the attempt has neither done nor shown anything."""
+    return isinstance(error, urllib3.exceptions.ConnectTimeoutError)
+
+
+def _remedy(error: urllib3.exceptions.HTTPError) -> str:
+    """What to do, if the node's certificate is from an authority that isn't trusted."""
+    if any(getattr(cause, "verify_code", None) in _UNKNOWN_AUTHORITY for cause in error.args):
+        return ": give the cloud's ca.pem, which is in each node's cache, as ca or CELLSYNC_CA"
+    return ""
 
 
 def _is_silence(error: urllib3.exceptions.HTTPError) -> bool:

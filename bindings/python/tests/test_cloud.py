@@ -4,6 +4,7 @@ import http.server
 import multiprocessing
 import socket
 import socketserver
+import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -230,3 +231,28 @@ def test_each_write_has_a_key_of_its_own_and_keeps_it_when_sent_again() -> None:
             node.shutdown()
     assert keys == [key for key in keys[::4] for _ in range(4)]
     assert len(set(keys)) == 3
+
+
+@pytest.mark.parametrize(
+    ("flags", "remedy"),
+    [(["--store", "saved"], "cellsync restore"), (["--tls-name", "localhost"], "CELLSYNC_CA")],
+)
+def test_a_dead_node_does_not_hide_the_remedy_for_a_live_ones_failure(
+    cloud: Cloud, tmp_path: Path, vectors: Floats, flags: list[str], remedy: str
+) -> None:
+    cloud.upsert("north", ["a"], vectors[:1])
+    backup = ["cellsync", "backup", "--store", "cloud/store", "saved"]
+    subprocess.run(backup, cwd=tmp_path, check=True)
+    command = ["cellsync", "cloud", "--listen", "127.0.0.1:0", *flags]
+    with (
+        socket.socket() as dead,
+        subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as node,
+    ):
+        try:
+            assert node.stdout is not None
+            dead.bind(("127.0.0.1", 0))
+            urls = f"{node.stdout.readline().strip()},http://127.0.0.1:{dead.getsockname()[1]}"
+            with pytest.raises(cellsync.CloudError, match=remedy):
+                Cloud(urls).upsert("north", ["b"], vectors[:1])
+        finally:
+            node.terminate()

@@ -86,7 +86,9 @@ impl Args {
         let space = space.with_context(|| unreadable(&self.file))?;
         let queries = self.read_queries(&space).with_context(|| unreadable(&self.queries))?;
         let key = Key::generate(&Host::real());
-        let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, "warn")).await?;
+        // The node would warn that its store is empty.
+        let logs = "warn,cellsync_cloud::serve::cache=error";
+        let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, logs)).await?;
         let cloud = Client::new(&node.url, key, None)?;
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;

@@ -67,8 +67,10 @@ pub fn start_logging() -> WorkerGuard {
     let queue = NonBlockingBuilder::default().buffered_lines_limit(QUEUED_LOG_LINES);
     let (writer, guard) = queue.finish(io::stderr());
     let filter = EnvFilter::try_from_env(LOG_FILTER);
+    // The verifier logs each refused certificate, which its caller reports too.
+    let usual = "warn,cellsync=info,rustls_platform_verifier=off";
     let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter.unwrap_or_else(|_| "warn,cellsync=info".into()))
+        .with_env_filter(filter.unwrap_or_else(|_| usual.into()))
         .with_writer(writer)
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
@@ -130,6 +132,11 @@ impl Progress {
     /// Counts more work as done.
     pub fn advance(&self, units: u64) {
         self.done.fetch_add(units, Relaxed);
+    }
+
+    /// Stops showing the work, and says how much of it was done.
+    pub fn finish(self) -> u64 {
+        self.done.load(Relaxed)
     }
 }
 

@@ -151,6 +151,10 @@ impl<T: Tablet> Session<'_, T> {
             drop(half);
             match drained {
                 Err(Error::Budget) => self.drain().await?,
+                // Only a poll hears of an order to wipe.
+                Err(Error::Unauthorized(_)) if matches!(caught_up, Err(Error::Unauthorized(_))) => {
+                    return caught_up;
+                }
                 drained => drained?,
             }
             // Only a poll made after the last upload shows what that upload has led to.

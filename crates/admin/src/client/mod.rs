@@ -9,6 +9,8 @@ mod patience;
 mod regions;
 mod sending;
 
+use std::error::Error;
+use std::iter::successors;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -34,6 +36,14 @@ const NOT_A_NODE: &str = "what answered is not a cellsync node";
 /// An answer that only says that a write is done is empty, or has one of these fields.
 const ECHOED: [&str; 4] = ["metric", "captures", "regions", "wipe"];
 const RETRIES: usize = 7;
+const GIVE_AUTHORITY: &str =
+    "give the cloud's ca.pem, which is in each node's cache, with --ca or CELLSYNC_CA";
+/// What rustls and hyper say if the client and the node don't agree about TLS, and what to do then.
+const TLS_REMEDIES: [(&str, &str); 3] = [
+    ("invalid peer certificate: UnknownIssuer", GIVE_AUTHORITY),
+    ("invalid peer certificate: BadSignature", GIVE_AUTHORITY),
+    ("invalid HTTP version parsed", "if the node serves TLS, its URL must begin with https://"),
+];
 /// How long a node may take over a request before the next is tried.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -67,7 +77,17 @@ pub enum ClientError {
     },
     /// There was no whole answer, so a write's outcome is unknown.
     #[error("cannot reach the cloud")]
-    Network(#[from] reqwest::Error),
+    Network(#[source] reqwest::Error),
+    /// The node's certificate isn't trusted, or it wants TLS.
+    #[error("cannot talk to {url} ({cause}): {remedy}")]
+    Tls {
+        /// The node's.
+        url: String,
+        /// What went wrong.
+        cause: &'static str,
+        /// What to do about it.
+        remedy: &'static str,
+    },
     /// A node stopped answering, so a write's outcome is unknown.
     #[error("cannot reach the cloud: the node has stopped answering")]
     Silent,
@@ -87,6 +107,19 @@ pub enum ClientError {
 
 type Result<T> = std::result::Result<T, ClientError>;
 
+impl From<reqwest::Error> for ClientError {
+    fn from(error: reqwest::Error) -> ClientError {
+        let root = successors(error.source(), |&cause| cause.source()).last();
+        let said = root.map(ToString::to_string).unwrap_or_default();
+        match (TLS_REMEDIES.into_iter().find(|(cause, _)| said.contains(cause)), error.url()) {
+            (Some((cause, remedy)), Some(url)) => {
+                ClientError::Tls { url: url.origin().ascii_serialization(), cause, remedy }
+            }
+            _ => ClientError::Network(error),
+        }
+    }
+}
+
 impl ClientError {
     /// The status that the cloud answered with.
     pub fn status(&self) -> Option<StatusCode> {
@@ -94,8 +127,27 @@ impl ClientError {
     }
 
     fn is_transient(&self) -> bool {
-        matches!(self, ClientError::Network(_) | ClientError::Silent | ClientError::Cut)
+        use ClientError::{Cut, Network, Silent, Tls};
+        matches!(self, Network(_) | Tls { .. } | Silent | Cut)
             || matches!(self.status().map(|status| status.as_u16()), Some(429 | 502..=504))
+    }
+
+    /// Whether no connection was made, so that the attempt has neither done nor shown anything.
+    fn is_of_dead_node(&self) -> bool {
+        matches!(self, ClientError::Network(error) if error.is_connect())
+    }
+
+    /// A copy of the error, if a live node has caused it.
+    fn of_live_node(&self) -> Option<ClientError> {
+        match *self {
+            ClientError::Refused { status, ref message } => {
+                Some(ClientError::Refused { status, message: message.clone() })
+            }
+            ClientError::Tls { ref url, cause, remedy } => {
+                Some(ClientError::Tls { url: url.clone(), cause, remedy })
+            }
+            _ => None,
+        }
     }
 }
 
@@ -187,15 +239,21 @@ impl Client {
             }
         };
         let backoff = ExponentialBuilder::new().with_min_delay(Duration::from_millis(50));
-        attempt
+        let mut of_live_node = None;
+        let outcome = attempt
             .retry(backoff.with_jitter().with_max_times(RETRIES))
             .when(ClientError::is_transient)
             // Requests that fail at one node together move the turn on only once.
             .notify(|error, _| {
                 self.turn.fetch_max(turn.load(Relaxed) + 1, Relaxed);
                 silences.fetch_add(matches!(error, ClientError::Silent).into(), Relaxed);
+                if !error.is_of_dead_node() {
+                    of_live_node = error.of_live_node();
+                }
             })
-            .await
+            .await;
+        // The last URL that was tried may be down, while another has said what is wrong.
+        outcome.map_err(|error| of_live_node.filter(|_| error.is_of_dead_node()).unwrap_or(error))
     }
 }
 

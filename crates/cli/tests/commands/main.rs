@@ -14,6 +14,7 @@ mod import;
 mod journey;
 #[cfg(target_os = "linux")]
 mod memory;
+mod messages;
 mod nginx;
 mod openapi;
 mod other_systems;

@@ -50,7 +50,8 @@ pub(super) async fn enroll(
         control.secret_to_issue(&device.name, derived)
     };
     let enroll = async |attempt: Attempt| {
-        let no_dim = "the collection has no dim yet: import records, or PUT /v1/collection";
+        let no_dim = "the collection has no dim yet: import records, or set it with \
+                      `cellsync collection --dim N` or PUT /v1/collection";
         let draft = access
             .control()
             .proposed_collection(cloud.collection_seed(access.control()).await?, None);

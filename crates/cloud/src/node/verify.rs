@@ -66,10 +66,10 @@ impl Cloud {
         let mut found = Verified::default();
         let slots = noting_damage(self.region(&region).verify().await, &mut found)?;
         found.slots = slots.unwrap_or(0);
-        if slots.is_some() && control.collection().is_some() {
+        if control.collection().is_some() {
             let publication = async {
                 let faults = self.served(control, &region)?.publication.verify().await?;
-                match faults.iter().all(|fault| is_passed_over(fault)) {
+                match slots.is_some() && faults.iter().all(|fault| is_passed_over(fault)) {
                     true => self.check_publishable(control, &region).await.map(|()| faults),
                     false => Ok(faults),
                 }

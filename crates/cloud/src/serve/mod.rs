@@ -255,6 +255,10 @@ fn own_url(advertise: Option<String>, address: SocketAddr, secure: bool) -> Resu
     });
     match Url::parse(&text) {
         Ok(url) if url.scheme() == scheme && url.path() == "/" => Ok(url),
+        Ok(url) if url.scheme() == "https" && !secure => Err(Error::Invalid(format!(
+            "the node's URL is {text}, but must be http://HOST:PORT, as it serves no TLS: \
+             --tls-name HOST turns that on"
+        ))),
         _ => Err(Error::Invalid(format!(
             "the node's URL is {text}, but must be {scheme}://HOST:PORT"
         ))),

@@ -134,9 +134,13 @@ fn install_file(
         return Ok(());
     }
     let size = bytes.len() as u64;
-    let bundle = Bundle::open(bytes).map_err(|error| unsound(path, &error))?;
-    block_on(seed(core, &bundle, watcher, stop))?;
-    drop(bundle);
+    let open = || Bundle::open(bytes.clone()).map_err(|error| unsound(path, &error));
+    match block_on(seed(core, &open()?, watcher, stop)) {
+        // The stick may have been pulled out since that check.
+        Err(damage @ Error::Damaged(_)) => return open().and(Err(damage)),
+        outcome => outcome?,
+    }
+    drop(bytes);
     // Now that nothing maps it, its pages can make way for the index's. The stick may be out by now.
     if let Ok(file) = disk.open_to_read(path) {
         file.advise(0..size, Advice::Passed);

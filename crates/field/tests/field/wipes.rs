@@ -35,6 +35,17 @@ fn assert_wiped(tablet: &Tablet, story: &str) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_sync_that_wipes_a_tablet_says_so_though_its_uploads_are_refused_too() {
+    let site = Site::new("hold").await;
+    let tablet = in_use(&site).await;
+    site.call("DELETE", "devices/t?wipe=true", Value::Null).await;
+    for _ in 0..2 {
+        let error = tablet.try_sync(MINUTE).await.unwrap_err().to_string();
+        assert!(error.contains("has been wiped"), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wipe_leaves_only_unconfirmed_captures_which_a_new_token_delivers() {
     for mode in ["hold", "share"] {
         let site = Site::new(mode).await;

@@ -216,7 +216,7 @@ impl Blobs {
         };
         let Some(whole) = whole else {
             self.damage.suspect(first, true);
-            return Err(Error::Gone(format!("{path} is no longer kept")));
+            return Err(Error::Gone(format!("the stored object {path} is missing")));
         };
         let extents = cut(span, &whole).map_err(|extent| {
             self.damage.suspect(extent, false);

@@ -4,6 +4,7 @@
 //! readers see all of it or nothing. Until then `FOLDER/graft` names the slot that it follows, so
 //! that the slots of a graft that was interrupted can be told from damage, and removed.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -72,12 +73,18 @@ impl<S: State> Log<S> {
         checkpoint::save(store, &self.checkpoints(), &grafted).await.map(|()| true)
     }
 
-    /// Puts back the slots after `tip`, up to `last`, as far as the `other` store has them.
-    pub async fn copy_up_to(&self, tip: Arc<Tip<S>>, other: &Log<S>, last: u64) -> Result<()> {
-        for number in tip.slot + 1..=other.leads_on_from(tip, last).await?.slot {
+    /// Puts back the slots after `tip`, up to `last`, as far as the `other` store has them, and says which.
+    pub async fn copy_up_to(
+        &self,
+        tip: Arc<Tip<S>>,
+        other: &Log<S>,
+        last: u64,
+    ) -> Result<Range<u64>> {
+        let numbers = tip.slot + 1..other.leads_on_from(tip, last).await?.slot + 1;
+        for number in numbers.clone() {
             self.copy_slot(other, number).await?;
         }
-        Ok(())
+        Ok(numbers)
     }
 
     /// Removes the slots after `tip`, which is one of the kept ones. It can be repeated.

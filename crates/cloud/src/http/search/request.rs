@@ -36,7 +36,8 @@ pub(super) fn parse_request(
     let refusals = [
         (
             text.is_some(),
-            "text ranks within one region: ask /v1/regions/REGION/search, or filter with match",
+            "text ranks within one region: name one (--region, or /v1/regions/REGION/search), or \
+             filter with match",
         ),
         (region.is_some(), "region is for a device: give the cloud regions, a list of names"),
         (own_captures, "own_captures is for a device: the cloud has no captures of its own"),

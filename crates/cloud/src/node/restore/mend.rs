@@ -9,6 +9,7 @@ use cellsync_store::{leading_number, numbered, stored};
 use object_store::path::Path;
 
 use crate::node::Cloud;
+use crate::node::backup::log_of;
 use crate::{Error, Result};
 
 const FOLDERS: [&str; 6] = ["control", "audit", "regions", "published", "epochs", "uploads"];
@@ -41,18 +42,19 @@ impl Cloud {
             }
         }
         self.take_published_slots(lost).await?;
-        self.replace_blamed(lost, doubtful).await
+        self.replace_blamed(lost, doubtful, &mut Vec::new()).await
     }
 
     /// Mends a store that may be in use. As the `backup` has what was erased since, it takes only
-    /// what `verify` blames, and what a log lacks from its floor on. It returns its warnings.
+    /// what `verify` blames, and what a log lacks from its floor on. It returns the lines of its report.
     pub async fn repair_from(&self, backup: &Cloud) -> Result<Vec<String>> {
         self.check_is_other_store_of_this_cloud(backup).await?;
         Box::pin(self.check_shares_history(backup)).await?;
-        if Box::pin(self.verify()).await?.faults.is_empty() {
+        let found = Box::pin(self.verify()).await?.faults;
+        if found.is_empty() {
             return Ok(Vec::new());
         }
-        let (mut copies, mut extended) = (BTreeSet::new(), BTreeSet::new());
+        let (mut copies, mut extended, mut taken) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
         for folder in FOLDERS.map(Path::from) {
             let own = self.paths_in(&folder).await?;
             // These come first, or the slots that they have erased would pass for lost.
@@ -65,20 +67,23 @@ impl Cloud {
                 if !own.contains(&path) && self.lacks(&path, &own, backup).await? {
                     self.context.store.copy_from(&backup.context.store, [path.clone()]).await?;
                     extended.extend(log_that_starts_after(&path, &own));
+                    taken.push(path.clone());
                 }
                 copies.insert(path);
             }
         }
-        self.take_published_slots(backup).await?;
-        self.replace_blamed(backup, copies).await?;
+        taken.extend(self.take_published_slots(backup).await?);
+        self.replace_blamed(backup, copies, &mut taken).await?;
         let warning = |log| {
             format!(
-                "the first slots of {log} were taken from the backup. If the log has lost a floor \
+                "warning: the first slots of {log} were taken from the backup. If the log has lost a floor \
                  that has no copy, as those of release 0.4.0 haven't, they have erased records: let a \
                  node run for a day before the next backup"
             )
         };
-        Ok(extended.into_iter().map(warning).collect())
+        let found = found.iter().map(|fault| format!("found: {fault}"));
+        let taken = taken.iter().map(|path| format!("taken from the backup: {path}"));
+        Ok(found.chain(taken).chain(extended.into_iter().map(warning)).collect())
     }
 
     /// Refuses a `backup` of another history. A damaged control log is read as the backup would mend it.
@@ -153,15 +158,19 @@ impl Cloud {
         })
     }
 
-    /// A log's last slots are known to be missing if their region has published them.
-    async fn take_published_slots(&self, lost: &Cloud) -> Result<()> {
-        let Some(control) = unless_damaged(self.control.refresh().await)? else { return Ok(()) };
+    /// A log's last slots are known to be missing if their region has published them. It returns
+    /// those that it has taken.
+    async fn take_published_slots(&self, lost: &Cloud) -> Result<Vec<Path>> {
+        let mut taken = Vec::new();
+        let Some(control) = unless_damaged(self.control.refresh().await)? else { return Ok(taken) };
         for name in &control.state.regions {
             let Some(head) = unless_damaged(self.region(name).head().await)? else { continue };
             let (published, _) = self.last_published(&control.state, name).await?;
-            self.region(name).log().copy_up_to(head, lost.region(name).log(), published).await?;
+            let (own, slots) = (self.region(name), format!("{}/slots", log_of(name)).into());
+            let copied = own.log().copy_up_to(head, lost.region(name).log(), published).await?;
+            taken.extend(copied.map(|number| numbered(&slots, number)));
         }
-        Ok(())
+        Ok(taken)
     }
 
     /// Blobs and the bodies of slots don't show by themselves which of two copies is the damaged one.
@@ -170,6 +179,7 @@ impl Cloud {
         &self,
         other: &Cloud,
         mut doubtful: BTreeSet<Path>,
+        taken: &mut Vec<Path>,
     ) -> Result<Vec<String>> {
         let store = &self.context.store;
         loop {
@@ -189,6 +199,7 @@ impl Cloud {
             for (path, theirs) in tried {
                 if !left.iter().any(|fault| blames(fault, &path)) {
                     store.put(&path, theirs).await?;
+                    taken.push(path);
                 }
             }
         }

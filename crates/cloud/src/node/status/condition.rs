@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cellsync_admin::{Condition, DeviceStatus};
 use cellsync_protocol::v2::Download;
+use cellsync_replica::Provenance;
 use cellsync_store::context::Moment;
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +166,9 @@ impl Evidence<'_> {
                 }
                 None => format!("has not got {region} yet"),
             }),
+            Some((held, _)) if Provenance::is_jump(held, newest) => {
+                Some(format!("holds a version of {region} from before a restore"))
+            }
             Some((held, _)) if held + 1 == newest => Some(format!("1 version behind in {region}")),
             Some((held, _)) if held < newest => {
                 Some(format!("{} versions behind in {region}", newest - held))

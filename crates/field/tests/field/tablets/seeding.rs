@@ -1,10 +1,11 @@
 //! Seeding a device that is open, beside its syncs.
 
 use std::path::Path;
+use std::process;
 use std::sync::Arc;
 
 use cellsync::{CancellationToken, Engine, Error, Status, SyncOptions, Watcher};
-use cellsync_host::{Disk, Host, MemoryDisk};
+use cellsync_host::{Disk, Host, MemoryDisk, RealDisk};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -143,4 +144,23 @@ async fn dropping_a_seeding_stops_it_and_the_next_finishes() {
     let (options, begun) = held_until(|| true);
     assert_eq!(engine.seed_in_turn(stick, FILE.into(), options).await.unwrap().count, 50);
     timeout(SECOND, begun.notified()).await.expect("the first has gone on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bundle_that_is_cut_short_while_it_seeds_is_named_as_the_cause() {
+    let site = Site::new("share").await;
+    let bundle = site.fetch("GET", "regions/r/bundle", json!(null)).await;
+    let Tablet { link, options, .. } = site.tablet().await;
+    let host = Host::simulated(MemoryDisk::new(2), 2);
+    let engine = Engine::open(host, link, Path::new("/tablet"), &options).unwrap();
+
+    // Only a real file changes under its mapping.
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("{}.bundle", process::id()));
+    let file = RealDisk.create(&path).unwrap();
+    file.write_at(0, &bundle).unwrap();
+    let pull_out: Watcher = Arc::new(move |_| file.set_size(0).unwrap());
+    let error = engine.seed_from(&RealDisk, &path, Some(&pull_out)).unwrap_err();
+    RealDisk.remove_file(&path).unwrap();
+    let named = format!("the bundle {} is unusable", path.display());
+    assert!(matches!(&error, Error::Invalid(cause) if cause.starts_with(&named)), "{error}");
 }

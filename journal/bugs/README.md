@@ -282,6 +282,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [A brief cut between nodes kept deletes from idle tablets](brief-cut-delayed-deletes.md)
 - [A busy region's tablet stopped expecting zeros after one loss](busy-region-stopped-expecting-zeros.md)
+- [A second silently lost node kept a delete from idle tablets for 54 s](second-lost-node-went-unseen.md)
 - [A balancer with no nodes drew a handshake a second from each tablet](dropped-handshakes-never-backed-off.md)
 - [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
 - [A held poll missed a delete, on a writer that one node passed over](hold-on-a-writer-that-is-passed-over.md)
@@ -870,6 +871,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Commands and the HTTP API
 
+- [Errors and reports that hid their cause or their remedy](messages-that-misled.md)
 - [Calls that take no body ignored one](bodies-ignored.md)
 - [An import started again while buffers held its body](buffers-hid-a-moving-body.md)
 - [The changelog omitted breaks of strict clients](changelog-omitted-breaks.md)

@@ -10,7 +10,7 @@ mod window;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -62,9 +62,9 @@ pub struct Link {
     reconnects: AtomicU32,
     /// How often a silent node has been left.
     moves: AtomicU32,
-    /// Whether a held poll's zeros are expected to arrive as often as it asks.
-    gets_zeros: AtomicBool,
-    /// When a live node's reply last showed that they don't.
+    /// How many held polls in a row have had no first zero in time.
+    missed_zeros: AtomicU32,
+    /// When a live node's reply last showed that its zeros don't arrive.
     lacked_zeros: Mutex<Option<Instant>>,
     /// How many [short syncs](cold::Hurry) are under way, and word of a new one.
     hurries: AtomicU32,
@@ -184,7 +184,7 @@ impl Link {
             stalls: 0.into(),
             moves: 0.into(),
             reconnects: 0.into(),
-            gets_zeros: true.into(),
+            missed_zeros: 0.into(),
             lacked_zeros: Mutex::default(),
             hurries: 0.into(),
             hurried: Notify::new(),

@@ -168,7 +168,7 @@ class Round:
         causes = {
             "kill": [0],
             "hang_up": [0],
-            "stick_out": [400, 500],
+            "stick_out": [400],
             "wipe": [502],
             "move": [400],
         }

@@ -228,3 +228,67 @@ fn lone_duplicates_that_are_all_but_equal_in_many_regions_keep_recall() {
     assert!(recall_of_float32(&whole, &queries) > 0.97);
     assert_recall(&whole.outcome(&queries, 0));
 }
+#[test]
+fn merge_attempt() {
+    for distance in [0.003f32, 0.005, 0.01, 0.02] {
+        let (whole, queries) = over_regions(2, 16, 1, distance);
+        let things = nested(&[0.0; DIM], &[(60, 1.0)], &mut seeded(5));
+        let sq = |a: &[f32], b: &[f32]| {
+            a.iter().zip(b).map(|(a, b)| (*a as f64 - *b as f64).powi(2)).sum::<f64>()
+        };
+        let mut found = [0; 4];
+        let mut err = 0.0;
+        for (n, q) in queries.iter().enumerate() {
+            let (q, thing) = (whole.project(q), whole.project(&things[n / 2]));
+            let rows: Vec<usize> = (0..16).map(|r| r * 360 + n / 2).collect();
+            let dec: Vec<Vec<f32>> = rows
+                .iter()
+                .map(|&r| {
+                    let mut p = vec![0.0; DIM];
+                    whole.anchors.decode(&whole.codes[r], &mut p).unwrap();
+                    p
+                })
+                .collect();
+            let e2: Vec<f64> = (0..16).map(|i| sq(&dec[i], &whole.points[rows[i]])).collect();
+            err += e2.iter().sum::<f64>() / 16.0 / queries.len() as f64;
+            let est = whole.estimates(&q);
+            let top = |f: &dyn Fn(usize) -> f64| {
+                let mut o: Vec<usize> = (0..16).collect();
+                o.sort_by(|&a, &b| f(a).total_cmp(&f(b)));
+                o[..10].to_vec()
+            };
+            let truth = top(&|i| sq(&q, &whole.points[rows[i]]));
+            let mean = kmeans::mean(dec.iter().map(Vec::as_slice));
+            let shrunk = |centre: &[f32], prior: f64, i: usize, e2: f64| {
+                let s = prior / (prior + e2);
+                q.iter()
+                    .zip(centre)
+                    .zip(&dec[i])
+                    .map(|((q, c), y)| {
+                        (*q as f64 - *c as f64 - s * (*y as f64 - *c as f64)).powi(2)
+                    })
+                    .sum::<f64>()
+                    + s * e2
+            };
+            let prior = (0..16).map(|i| sq(&thing, &whole.points[rows[i]])).sum::<f64>() / 16.0;
+            let own =
+                |i: usize| (whole.anchors.error_of(&whole.codes[rows[i]]).unwrap() as f64).powi(2);
+            let seen =
+                (0..16).map(|i| sq(&mean, &dec[i]) * 16.0 / 15.0 - own(i)).sum::<f64>() / 16.0;
+            let tops = [
+                top(&|i| est[rows[i]] as f64),
+                top(&|i| sq(&q, &dec[i]) - e2[i]),
+                top(&|i| shrunk(&mean, seen, i, own(i))),
+                top(&|i| shrunk(&thing, prior, i, e2[i])),
+            ];
+            for (f, t) in found.iter_mut().zip(tops) {
+                *f += t.iter().filter(|i| truth.contains(i)).count();
+            }
+        }
+        println!(
+            "{distance}: error {:.4} now/exact own error/shrunk to hits' mean/oracle {:?}",
+            err.sqrt(),
+            found.map(|f| f as f64 / (10 * queries.len()) as f64)
+        );
+    }
+}

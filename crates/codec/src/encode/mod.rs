@@ -332,5 +332,3 @@ fn too_coarse_among(group: &Group, suspects: &[usize], cuts: usize) -> Vec<usize
     };
     group.cut(cuts).par_iter().flat_map_iter(in_part).collect()
 }
-#[cfg(test)]
-mod attempt;

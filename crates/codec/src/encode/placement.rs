@@ -11,10 +11,7 @@ use super::axes::{discrete_dimensions, outstanding_axes};
 use super::density::{Ball, Neighbourhood};
 use super::viterbi::{Quantized, bits_needed, log2};
 use super::{Encoded, Group, distance, underflows};
-pub static DEPTH: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(6);
-fn depth() -> usize {
-    DEPTH.load(std::sync::atomic::Ordering::Relaxed)
-}
+use crate::anchors::MAX_DEPTH;
 use crate::code::{Code, MAX_STRETCH};
 use crate::kmeans::mean;
 use crate::{AnchorId, Anchors, Metric, Space};
@@ -74,7 +71,7 @@ pub(super) fn encode(
         added: Vec::new(),
     };
     placement.choices =
-        (0..group.fresh).map(|i| placement.nearest(group.point(i), depth())).collect();
+        (0..group.fresh).map(|i| placement.nearest(group.point(i), MAX_DEPTH)).collect();
     placement.try_anchor(&Vec::from_iter(0..group.len()));
     placement.anchor_bursts();
     let codes = (0..group.fresh).map(|i| placement.code(i)).collect();
@@ -174,7 +171,7 @@ impl Placement<'_> {
             saving += member.copies as f32 * (log2(member.reach / after) - 1.0).max(0.0);
         }
         if saving
-            < ANCHOR_OVERHEAD + bits_needed(self.nearest(&centre, depth()).distance, tolerance)
+            < ANCHOR_OVERHEAD + bits_needed(self.nearest(&centre, MAX_DEPTH).distance, tolerance)
         {
             return;
         }
@@ -189,8 +186,8 @@ impl Placement<'_> {
 
     /// A site within `tolerance` of `point`. Two anchors have more bits than a float.
     fn add_site(&mut self, point: &[f32], tolerance: f32) -> usize {
-        let mut site = self.nearest(point, depth().saturating_sub(2)).site;
-        for _ in 0..depth().min(2) {
+        let mut site = self.nearest(point, MAX_DEPTH - 2).site;
+        for _ in 0..2 {
             let (quantized, enough) = self.quantize(point, site, tolerance, 0, None, &[]);
             let (parent, residual) = (&self.sites[site], quantized.coded());
             if residual.bits == 0 {
@@ -263,7 +260,7 @@ impl Placement<'_> {
         let mut choice = self.choices[i];
         let too_far = |choice: Choice| bits_needed(choice.distance, tolerance) > MAX_BITS as f32;
         if too_far(choice) {
-            choice = self.nearest(point, depth());
+            choice = self.nearest(point, MAX_DEPTH);
         }
         if too_far(choice) {
             choice.site =

@@ -25,6 +25,18 @@ A reassignment would then make tablets download finer codes for regions that the
 NumPy's cosines got 0.934 to 0.946 in the first column, so those records count as ties. Squared differences in float32 do rank them all, but no score that a user sees could show it.
 From 0.003 to about 0.02 float32 keeps the promise and the codes don't. That part stays open.
 
+**Can merging the regions' hits mend it?** No. A tablet sees all 16 variants, so it could draw each decoded point towards their mean, as far as its code's error warrants. Commit eb2447f3 tries that on the test's data.
+Its last row is told the true thing, the variants' true spread and the true size of each error, so no rule of merging should do noticeably better.
+
+| A variant's distance from its thing | 0.003 | 0.005 | 0.01 | 0.02 |
+| --- | ---: | ---: | ---: | ---: |
+| As now | 0.813 | 0.858 | 0.918 | 0.953 |
+| Less each code's true squared error, in place of the estimate | 0.818 | 0.858 | 0.923 | 0.953 |
+| Drawn towards the mean of the variants | 0.818 | 0.863 | 0.920 | 0.953 |
+| Drawn towards the true thing | 0.820 | 0.864 | 0.923 | 0.953 |
+
+A code's error is 0.0024, and each region's is independent of the others'. So the other variants say nothing of its direction, which is what changes the ranks.
+
 **Could another design do better?** Not one whose codes depend on their own region alone. There the variant is one more Gaussian record, and today's codes are within 0.3 bits of the rate-distortion bound, where about three
 bits are lacking. One with sight of the other regions could, so this is a limit of cost and not of information.
 

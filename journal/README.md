@@ -30,6 +30,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [outlines](outlines.md) | Under a memory cap, candidates are ranked by the top planes of their codes. |
 | [scan](scan.md) | One block layout and six-bit tables serve every processor. |
 | [own-vector](own-vector.md) | Every leaf is estimated, so that a record is found by its own vector. |
+| [trying-to-break-recall](trying-to-break-recall.md) | The long sweeps and 29 new sets of data found no loss in the planes, the outlines or reranking. |
 | [rerank-risk](rerank-risk.md) | Candidates are reranked as far as the risk of a miss repays. |
 | [search-threads](search-threads.md) | Long scans are cut into shards that stay on their cores, and the caller never waits for a helper to wake. |
 | [helpers-in-the-way](helpers-in-the-way.md) | A search's threads keep out of its way. |

@@ -20,7 +20,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [Open bugs](open-bugs.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
-- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
@@ -283,6 +282,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [A brief cut between nodes kept deletes from idle tablets](brief-cut-delayed-deletes.md)
 - [A busy region's tablet stopped expecting zeros after one loss](busy-region-stopped-expecting-zeros.md)
+- [A second silently lost node kept a delete from idle tablets for 54 s](second-lost-node-went-unseen.md)
 - [A balancer with no nodes drew a handshake a second from each tablet](dropped-handshakes-never-backed-off.md)
 - [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
 - [A held poll missed a delete, on a writer that one node passed over](hold-on-a-writer-that-is-passed-over.md)
@@ -759,6 +759,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Overload, health and failover of nodes
 
+- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [A node that was far behind a log never caught up](catching-up-was-dropped.md)
 - [Checks of health misjudged an import's parts](checks-of-health-misjudged-uploads.md)
 - [A writer that lost its races gained more rivals](contention-drew-more-writers.md)
@@ -870,6 +871,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Commands and the HTTP API
 
+- [Errors and reports that hid their cause or their remedy](messages-that-misled.md)
 - [Calls that take no body ignored one](bodies-ignored.md)
 - [An import started again while buffers held its body](buffers-hid-a-moving-body.md)
 - [The changelog omitted breaks of strict clients](changelog-omitted-breaks.md)

@@ -24,6 +24,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [A snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
+- [After 128 opens and a move, an admin write ends an unsent capture](open-new-region-awaits-no-add.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
 - [Searches take seconds after a folder is put back](open-searches-read-the-log-after-a-folder-is-put-back.md)
@@ -157,6 +158,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An open waited for the index of captures, at a low priority](an-open-waited-for-a-rebuild.md)
 - [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
 - [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
+- [A sync of files succeeded while their folder was missing](absent-outbox-passed-for-empty.md)
 - [A damaged file was no longer wanted after a power loss](damaged-file-was-no-longer-wanted.md)
 - [Shared captures were evicted as if they were held](evicted-as-held.md)
 - [A deleted capture returned after a wipe and an old bundle](forgotten-delete-and-old-bundle.md)

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::LostPages;
 use crate::real::system::UNREADABLE;
+use crate::{AnonymousMemory, LostPages};
 
 /// The least that the page cache reads, and so loses to one bad sector.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -67,6 +67,9 @@ pub trait Disk: Debug + Send + Sync {
     fn cache_bytes(&self) -> u64 {
         u64::MAX
     }
+    /// Lets the system take the pages of some `memory` when it runs short, as it does those of files.
+    /// Whoever reads it must then ask [`AnonymousMemory::is_still_whole`].
+    fn offer_memory(&self, _memory: &Arc<AnonymousMemory>) {}
     /// False if `dir` is mounted so that no sync empties the drive's own cache. A power loss may
     /// then undo synced writes, unless the drive protects that cache.
     fn can_flush(&self, _dir: &Path) -> bool {

@@ -3,6 +3,7 @@
 //! Product code reaches the disk, the calendar and randomness only through a [`Host`], and waits
 //! only on `tokio::time`. So a simulator can run that same code from one seed.
 
+mod anonymous;
 mod disk;
 pub mod files;
 mod floats;
@@ -20,6 +21,7 @@ mod teams;
 use std::fmt::Debug;
 use std::sync::Arc;
 
+pub use anonymous::{AnonymousMemory, touch_offered_memory};
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
 pub use floats::with_default_floats;
 pub use lost_pages::LostPages;

@@ -57,6 +57,10 @@ impl Disk for ReadOnly {
         self.0.cache_bytes()
     }
 
+    fn offer_memory(&self, memory: &Arc<crate::AnonymousMemory>) {
+        self.0.offer_memory(memory);
+    }
+
     fn can_flush(&self, dir: &Path) -> bool {
         self.0.can_flush(dir)
     }

@@ -1,6 +1,5 @@
 //! When an index has [`Outlines`]: while its codes don't fit in memory, and those do.
 
-use cellsync_codec::Outliner;
 use cellsync_host::{Disk, heap_bytes};
 
 use crate::blob_store::BlobStore;
@@ -12,8 +11,8 @@ const LEAST_ROWS: usize = 150_000;
 /// The planes that outlines may have, the best first. Each one fewer doubles their error.
 const PLANES: [usize; 3] = [4, 3, 2];
 
-/// They can't be evicted, so they must leave this much memory for all else, and a quarter as much as
-/// the process's heap. They are dropped once a quarter of that has gone.
+/// They must leave this much memory for all else, and a quarter as much as the process's heap, or the
+/// kernel would keep taking their pages. They are dropped once a quarter of that has gone.
 const SPARED_BYTES: u64 = 160 << 20;
 
 /// What upkeep is to do about them.
@@ -21,6 +20,7 @@ const SPARED_BYTES: u64 = 160 << 20;
 pub(crate) enum Step {
     /// With so many planes.
     Begin(usize),
+    /// To new rows, or to those whose outlines the kernel has taken.
     Extend,
     Drop,
 }
@@ -75,19 +75,19 @@ pub(crate) fn next_step(
     if rows < LEAST_ROWS || records.are_codes_in_memory() || store.is_loading() || !is_settled() {
         return None;
     }
-    let bytes = |planes| (rows * Outliner::outline_bytes(records.anchors().space(), planes)) as u64;
+    let bytes = |planes| (rows * Outlines::row_bytes(records.anchors().space(), planes)) as u64;
     memory().planes(bytes).map(Step::Begin)
 }
 
 impl Step {
     /// Nothing of it is stored, so it needs no commit.
-    pub fn take(self, records: &mut Records, store: &mut BlobStore) {
+    pub fn take(self, records: &mut Records, store: &mut BlobStore, disk: &dyn Disk) {
         match self {
             Step::Begin(planes) => {
                 records.outlines = Outlines::new(records.anchors().space(), planes);
-                records.derive_outlines(store);
+                records.derive_outlines(store, disk);
             }
-            Step::Extend => records.derive_outlines(store),
+            Step::Extend => records.derive_outlines(store, disk),
             Step::Drop => records.outlines = Outlines::default(),
         }
         store.set_outlined(!records.outlines.is_empty());

@@ -20,7 +20,7 @@ pub struct Snapshot {
     pub(crate) reserve: ReserveHandle,
 }
 
-/// A snapshot for work that outlasts a search. It has no outlines or planes, which can't be evicted, so
+/// A snapshot for work that outlasts a search. It has no outlines or planes, so
 /// their memory is freed as soon as upkeep drops or replaces them. Its searches are only slower.
 #[derive(Clone, Debug)]
 pub struct LeanSnapshot(Snapshot);

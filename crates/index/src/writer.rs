@@ -370,7 +370,7 @@ impl Index {
     }
 
     pub(crate) fn outline(&mut self, step: outlining::Step) {
-        step.take(&mut self.last.records, &mut self.store);
+        step.take(&mut self.last.records, &mut self.store, &*self.disk);
         self.failed_derivations += usize::from(self.last.is_damaged());
     }
 

@@ -163,6 +163,10 @@ impl Disk for DeviceDisk {
         self.disk.cache_bytes()
     }
 
+    fn offer_memory(&self, memory: &Arc<cellsync_host::AnonymousMemory>) {
+        self.disk.offer_memory(memory);
+    }
+
     fn can_flush(&self, dir: &Path) -> bool {
         self.disk.can_flush(dir)
     }

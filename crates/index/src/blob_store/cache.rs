@@ -14,7 +14,8 @@
 //! and loads codes into all the memory that is free.
 //!
 //! Codes that have outlines are left on the disk, as a search reads only a few. The texts then
-//! take their turn, and more memory stays free, so that no search has to reclaim any.
+//! take their turn, and more memory stays free, so that no search has to reclaim any. The kernel can take
+//! the outlines too, so they are touched with what is kept.
 //!
 //! Leaves that are kept lose that advice. Searches that page their codes in can turn the whole cache
 //! over between two touches, and then only the kernel is quick enough to keep the leaves.
@@ -23,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes};
+use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes, touch_offered_memory};
 use rustc_hash::FxHashSet;
 
 use super::Location;
@@ -274,6 +275,7 @@ impl Cache {
         self.untouched_bytes += std::mem::take(&mut self.passed_bytes);
         let is_due = are_searches_paging || self.plan.is_threatened_by(self.untouched_bytes);
         if self.plan.is_tight && is_due {
+            touch_offered_memory();
             cold.extend(self.plan.kept().filter(|extent| !extent.touch(segments)));
             // The pages of past hits would fill the spare memory, and searches would have to reclaim it.
             let of_hits = if self.is_outlined { UNREACHED_RANK } else { TEXTS_RANK };

@@ -4,12 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cellsync_codec::{Key, Metric, Space};
-use cellsync_host::MemoryDisk;
+use cellsync_host::{AnonymousMemory, Disk, MemoryDisk, RealDisk, release};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::{Memory, Step};
+use crate::records::Outlines;
 use crate::{Filter, Index, LeanSnapshot, Original, Query, Snapshot, search};
 
 const DIM: usize = 128;
@@ -133,6 +134,85 @@ fn rows_that_come_or_go_after_the_outlines_are_found_or_not_before_and_after_tho
     assert!(
         (0..records.end()).all(|row| records.outlines.get(row).is_some() == records.is_live(row))
     );
+}
+
+fn has_whole_outlines(index: &Index) -> bool {
+    let records = index.snapshot().records;
+    (0..records.end()).all(|row| records.outlines.confirm(row) == records.is_live(row))
+}
+
+/// A search looks for each record whose outline has lost its start or its end, before any other has met the loss.
+#[test]
+fn a_record_whose_outline_is_torn_by_a_lost_page_is_found_with_or_without_a_filter() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 3000, 1);
+    let (mut index, _) = settled(&space, &points);
+    index.outline(Step::Begin(4));
+    let (whole, stride) = (index.snapshot(), Outlines::row_bytes(&space, 4));
+    for row in (4096..points.len() * stride).step_by(4096).map(|at| at / stride) {
+        let id = whole.records.checked(row as u32).unwrap().id;
+        let number: usize = id.parse().unwrap();
+        let half: Filter = serde_json::from_str(&format!(r#"{{"half":{}}}"#, number % 2)).unwrap();
+        for filter in [None, Some(&half)] {
+            let mut torn = whole.clone();
+            // Only the page before the tear, or only the one after it.
+            torn.records.outlines.lose_page((row + 1) * stride / 4096 - row % 2);
+            let best = |snapshot| answer(snapshot, &points[number], filter).swap_remove(0);
+            assert_eq!(best(&torn), best(&whole), "{row}, {filter:?}");
+            assert!(!torn.is_damaged());
+        }
+    }
+}
+
+#[test]
+fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
+    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+    let points = points(&space, 0.5, 2000, 1);
+    let (mut index, disk) = settled(&space, &points[..1000]);
+    disk.set_cache_bytes(160 * MB);
+    index.outline(Step::Begin(4));
+    for is_searched in [true, false] {
+        let mut change = index.begin();
+        (0..10).for_each(|page| change.draft.records.outlines.lose_page(page));
+        change.commit(&[]).unwrap();
+        if is_searched {
+            assert_eq!(right_hits(&index.snapshot(), &points[..10], None), 100);
+        } else {
+            add(&mut index, &points, 1000..2000);
+        }
+        settle(&mut index);
+        assert!(has_whole_outlines(&index));
+    }
+}
+
+/// Paging out is what the kernel does when an app takes memory. It frees no other part of the heap.
+#[test]
+fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hits() {
+    let mut scratch = AnonymousMemory::zeroed(1 << 20);
+    scratch.fill(1);
+    let scratch = Arc::new(scratch);
+    RealDisk.offer_memory(&scratch);
+    release(&scratch);
+    let can_take = scratch.iter().filter(|&&byte| byte == 0).count() > scratch.len() / 2;
+
+    let (space, folder) =
+        (Space::new(DIM, Metric::Cosine, 1).unwrap(), tempfile::tempdir().unwrap());
+    let points = points(&space, 0.5, 21_000, 1);
+    let mut index = Index::open(Arc::new(RealDisk), folder.path(), space).unwrap();
+    add(&mut index, &points, 0..points.len());
+    settle(&mut index);
+    index.outline(Step::Begin(4));
+    let snapshot = index.snapshot();
+    let rows = 0..snapshot.records.end();
+    let outlines = Vec::from_iter(rows.filter_map(|row| snapshot.records.outlines.get(row)));
+    std::thread::scope(|scope| {
+        scope.spawn(|| outlines.iter().for_each(|outline| release(outline)));
+        for (number, point) in points.iter().enumerate().step_by(200) {
+            assert_eq!(answer(&snapshot, point, None)[0].0, number.to_string());
+        }
+    });
+    assert!(!can_take || !has_whole_outlines(&index));
+    assert!(!snapshot.is_damaged());
 }
 
 #[test]

@@ -64,6 +64,8 @@ impl MatchTask<'_> {
                 let heads =
                     places(batch, |row| outlines.prefetch_place(row), |row| outlines.get(row));
                 share.bytes += set_bounds(&mut screen, Screen::bound_by_outline, &heads, batch);
+                let unsound = batch.iter_mut().filter(|one| !outlines.confirm(one.row));
+                unsound.for_each(|one| one.bound = f32::NEG_INFINITY);
                 continue;
             }
             let codes =

@@ -163,7 +163,9 @@ impl Share {
             let (scorer, anchors) = (&mut scorers[part as usize], records(one).anchors());
             if is_outline {
                 *outlined += 1;
-                match scorer.estimate(anchors, code) {
+                let estimate = scorer.estimate(anchors, code);
+                let is_sound = records(one).outlines.confirm(row);
+                match estimate.filter(|_| is_sound) {
                     Some(Estimate { distance, error })
                         if distance - OUTLINE_MARGIN * error <= at_most =>
                     {
@@ -185,7 +187,7 @@ impl Share {
                             row,
                         }));
                     }
-                    // Its anchor may be damaged, which scoring it in full will show.
+                    // The outline has gone, or its anchor is damaged, which scoring it in full will show.
                     _ => finalists.push(Finalist {
                         wanted: *one,
                         bound: f32::MIN,

@@ -171,6 +171,8 @@ pub fn heap_bytes() -> Option<u64> {
 pub fn cache_bytes() -> Option<u64> {
     let heap = heap_bytes()?;
     let available = kilobytes("/proc/meminfo", "MemAvailable:")?;
+    // The kernel counts offered memory as available, but files would push it out.
+    let available = available.saturating_sub(crate::anonymous::offered_bytes());
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = groups.lines().filter_map(group_limit);
     Some(limits.map(|limit| limit.saturating_sub(heap)).fold(available, u64::min))

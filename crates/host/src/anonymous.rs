@@ -66,10 +66,13 @@ impl AnonymousMemory {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     #[allow(unsafe_code)]
     fn free_lazily(&self) -> bool {
+        let (start, len) = (self.mapping.as_ptr().cast_mut().cast(), self.mapping.len());
         // SAFETY: the pages stay mapped, and hold only plain bytes. They may turn to zeros under a reader,
         // as an unreadable page of a mapped file does.
         unsafe {
-            libc::madvise(self.mapping.as_ptr() as _, self.mapping.len(), libc::MADV_FREE) == 0
+            // Its huge pages stay. But small ones that the kernel later copied into one would be plain heap again.
+            libc::madvise(start, len, libc::MADV_NOHUGEPAGE);
+            libc::madvise(start, len, libc::MADV_FREE) == 0
         }
     }
 }

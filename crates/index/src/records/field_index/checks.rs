@@ -20,7 +20,7 @@ use crate::records::Records;
 const ALWAYS_CHECKED_BYTES: usize = 16 << 10;
 
 /// The columns of a smaller shard are not copied.
-const COPIED_FROM_BYTES: usize = 1 << 20;
+const COPIED_FROM_BYTES: usize = 256 << 10;
 
 /// The most that all the process's copies take, and what they do.
 const MOST_COPIED_BYTES: usize = 32 << 20;

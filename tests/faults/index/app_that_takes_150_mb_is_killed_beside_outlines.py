@@ -1,7 +1,8 @@
 """A capped tablet has outlines. The app takes 35 MB, and two seconds later 150 MB at once.
 
-Outlines stay until only 120 MiB is left, and can't be evicted, so the kernel kills the process.
-Right: the app lives, as it does without the first 35 MB (CONTROL=1). It needs a memory cgroup.
+Outlines stay until only 120 MiB is left. If the kernel can't take them, it kills the process.
+Right: the app lives, as it does without the first 35 MB (CONTROL=1). It also lives if it takes
+nearly all that the outlines have and leave, in one step. It needs a memory cgroup.
 """
 
 import os
@@ -62,6 +63,7 @@ with Rig() as rig:
     try:
         (group / limit).write_text(str(app("0", "")[1] + OUTLINES_MB + 170 << 20))
         code, _ = app("0", "150" if os.environ.get("CONTROL") else "35 150")
+        code = code or app("0", str(OUTLINES_MB + 140))[0]
     finally:
         group.rmdir()
 sys.exit(int(code != 0))

@@ -177,6 +177,7 @@ fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
         change.commit(&[]).unwrap();
         if is_searched {
             assert_eq!(right_hits(&index.snapshot(), &points[..10], None), 100);
+            assert!(!index.snapshot().records.outlines.cover(1000));
         } else {
             add(&mut index, &points, 1000..2000);
         }

@@ -106,7 +106,8 @@ impl Outlines {
 
     /// Whether few of the rows before `end` have none.
     pub fn cover(&self, end: Row) -> bool {
-        !self.is_empty() && end - self.end <= end / 32
+        let lost = self.blocks.iter().filter(|block| block.is_lost.load(Relaxed)).count() as Row;
+        !self.is_empty() && end - self.end + lost * BLOCK_ROWS <= end / 32
     }
 
     /// Nothing that is read from it counts until [`Outlines::confirm`] has said so.

@@ -52,8 +52,37 @@ A search also watches for its pages for up to 1 ms before it sleeps, so that it 
 
 ## What it costs
 
-The heap peaks at 725 MB, where it was 420, and none of it can be evicted. So outlines must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
+The heap peaks at 725 MB, where it was 420. Outlines must leave 160 MiB, and they are dropped when a quarter of that has gone. After each open they take a read of all the codes and about two processor seconds, which is less than the second bit took.
 Under caps of about 600 to 690 MB the second bit fitted, and outlines don't.
+
+## Letting the kernel take them
+
+At first they were plain heap, and [an app that took 150 MB at once was killed](bugs/sudden-allocation-beside-outlines.md).
+
+| Option, under a cap of 1,000 MB | An app may take at once | p99 | More disk |
+| --- | --- | --- | ---: |
+| Plain heap, and a look each second | 120 MiB, or up to 275 MB if it has taken none before | 3.3 ms | 0 |
+| A margin of a third of the cap, which leaves three planes | 333 MB | 4.7 | 0 |
+| No outlines | about 690 MB | 7.1 | 0 |
+| A mapped file | the same | not built; each outline would need a checksum | 412 MB, written at each open |
+| **`MADV_FREE` (chosen)** | the same, of which 600 was tried | [as with plain heap](where-a-searchs-time-goes.md#the-whole-job-on-an-idle-machine) | 0 |
+
+The first three times are those of the table above. A margin only moves the size that kills, and the disk is over its target already.
+
+A page that the kernel takes turns to zeros, perhaps in the middle of a read. But nothing writes to it again, so a byte that is not zero *after* the read vouches for the whole page. No outline is longer than a page, so a mark at each end is enough.
+A missing mark gives up its block of 32,768 rows, which are scored in full until upkeep derives it again. Only a search or a copy looks for a loss, so a tablet that nobody searches doesn't keep reading its codes.
+
+Three things about the kernel had to be heeded. They come from how it is known to work, and none was seen to go wrong here.
+
+- **It takes the oldest unread pages first,** and those are the outlines. So upkeep reads a byte of each page whenever it touches the kept files, and before it derives a block, which could otherwise push out the next.
+  In a shift change the cgroup reached its limit over 1,000 times while the tablet caught up, and `LazyFree` never fell.
+- **`MemAvailable` counts them as free.** With no cgroup the codes would seem to fit, and push them out. So the offered bytes are taken off.
+- **`khugepaged` makes plain heap of the small pages that it joins.** So a block is closed to it before it is offered.
+
+In another shift change, a second process in the cgroup took 600 MB for two seconds. Nothing was killed, every promise held, and recall was 0.9945. `LazyFree` fell from 407,000 kB to 33,000, and was back after 13 s.
+The slowest search took 1.3 s, and until the outlines were back the p99 was 6 to 24 ms.
+
+My first reader looked at the marks only if the outline gave an estimate. One of zeros gives none, so the answers were right, but the loss was never noticed or mended. A test found that.
 
 ## Options that were not built
 

@@ -188,6 +188,7 @@ fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
 
 /// Paging out is what the kernel does when an app takes memory. It frees no other part of the heap.
 #[test]
+#[allow(clippy::disallowed_methods, reason = "pages must go while a search runs")]
 fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hits() {
     let mut scratch = AnonymousMemory::zeroed(1 << 20);
     scratch.fill(1);

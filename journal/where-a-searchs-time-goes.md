@@ -138,11 +138,41 @@ and leaving the far round's likely hits to the last reranking. Sharing the choic
 
 I had guessed that working out anchors was much of an outline's cost. It is about a tenth.
 
+## Release 0.5.0
+
+This is one shift change of generated vectors, with outlines that the kernel can take. It ran on the Xeon VM ahead of builds, at a load of about 200, with no link-time optimization. It has 4,982 searches, with a p50 of 1.28 ms and a p99 of 3.70.
+
+| Step | Typical | 90th to 99th percentile | Slowest 1% |
+| --- | ---: | ---: | ---: |
+| Computing: waking the helpers, and measuring the leaves | 232 | 352 | 1,332 |
+| Computing: planning rounds, on one thread | 77 | 122 | 224 |
+| Computing: planes of the near rounds | 161 | 306 | 591 |
+| Computing: planes of the far round | 347 | 576 | 980 |
+| Computing: scanning captures and deltas | 128 | 222 | 271 |
+| Computing: reranking | 162 | 365 | 450 |
+| Disk: asking for codes | 47 | 89 | 108 |
+| Disk: waiting for codes | 58 | 242 | 1,245 |
+| The hits' payloads | 37 | 61 | 46 |
+| All else | 34 | 56 | 207 |
+| **Total** | **1,283** | **2,390** | **5,455** |
+| Of that, waiting for a core | 26 | 533 | 1,938 |
+| MB read from memory; outlines scored; full codes read | 11.4; 340; 27 | 12.8; 1,184; 42 | 11.5; 529; 31 |
+
+The typical search takes 2.1 times the limit. **On that busy machine the slowest 1% do no more work than the others.** They waited for a core or for the disk.
+The 4,212 searches that waited under 0.1 ms for a core have a p99 of 2.53 ms, and of 2.16 without their waits for codes. Of their slowest 43, 27 waited over 0.8 ms for the disk, and 9 others scored over 1,000 outlines.
+
+### The last tuning
+
+| Change | Gain | Kept |
+| --- | --- | --- |
+| Copying the filter columns of shards from 256 KiB, and not from 1 MiB | A range over small payloads fell from 19.3 to 16.4 ms in the model of the A55, and from 18.8 to 15.9 for a cluster. The main job's shards were copied already. | Yes |
+| A survivor priced at 2.5 lines and not 2, with half the samples of candidates and of leaves | The model's misspelt note went from 12.01 to 11.99 ms. On x86 the p50 of fault notes went from 888, 940 and 925 µs to 871, 880 and 894, and noisy queries gained nothing. | No, as it changes the test of every line for 4% at best |
+
 ## What the heap holds
 
 | | MB | Bytes a row |
 | --- | ---: | --- |
-| Outlines | 412 | 206 |
+| Outlines, which [the kernel can take](outlines.md#letting-the-kernel-take-them) | 416 | 208 |
 | Slots: each row's signs in one cache line, with its factors | 136 | 64, and a 16th for part-filled groups |
 | Planes of the same signs | 102 | 48, and that 16th |
 | Rosters and the groups' bounds | under 10 | |
@@ -155,7 +185,15 @@ So nothing was cut. Outlines of three planes would save 96 MB, for [a p99 of 4.7
 
 ## What stands in the way
 
-Typed and held-out queries had a p99 under 2.5 ms in two runs of three, with no cap. Noisy ones miss it, and random directions miss their 4 ms even at p50.
+| Must | Measured | What stands in the way |
+| --- | --- | --- |
+| A p99 of 2.5 ms in the shift change | [2.8 to 3.2](#the-whole-job-on-an-idle-machine) | Held-out queries meet it, at 1.8 to 2.2. Scattered ones take 3.2 to 3.5, and 1.7 to 1.9 at p50, so on an idle machine the harder kinds' work sets it. [No step](#release-050) is over 27% of a typical search. On the Xeon VM the wait for the disk added 0.4 ms to the p99. |
+| The same under a filter | 3.1 to 4.1 for the slowest class | Selecting takes 165 to 185 µs, and finding the matches' slots 200 more. A class has under 200 searches, so its p99 is one or two of those waits. |
+| 12 ms on the A55, or 15 under a filter | [The model](../docs/arm-model.md#results) | The start of a word fetches 26 MB, which takes 8.8 ms at best, and computes for 9.9. Noisy queries fetch 41 MB, which alone takes 13.6. A misspelt note just meets it, and no function has over 12% of its time. Under a filter of 15%, finding the slots adds 1.7 ms. |
+| 1.4 GB of disk on real texts | 1.46 GB, or 1.42 without the captures | Codes take 905 MB, texts 123, leaves 116, the field index 110, the word index 74, tables 50 and reserves 33. Only shorter codes, or leaves that are not stored, would save 60 MB alone. The first costs recall, and the second a read of all the codes before the first search. |
+| 30 processor seconds from a bundle | 43.9 for a full tablet under its cap, with its outlines, in one run of `trials work --cases seed` on an idle EPYC VM | The profile is flat. In a first download of 500,000 records the largest functions were zstd's matcher with 4.4%, numbering keys with 3.8% and rounding points for k-means with 3.8%. The kernel took 16%. [The next gains](load-cost.md#the-roofline) each need a new parser or a new k-means. |
+
+On real texts with no cap, typed and held-out queries had a p99 under 2.5 ms in two runs of three. Noisy ones miss it, and random directions miss their 4 ms even at p50.
 
 - **The planes of hard queries.** Random directions spend 2.3 ms on them, and their 167,000 survivors alone take 1.1 ms at 26 ns each. Only fewer survivors would help much.
 - **The limit from outlines is three errors too high.** With all codes in memory the same queries have 134,000 survivors and score 15,000 rows. A bound on the tenth hit, and not on each row, would win back some of that.
@@ -175,6 +213,13 @@ These are three shift changes of each commit on an idle EPYC VM, of generated ve
 | 6d865c54: outlines, larger leaves and the spread risk | 1.9, 1.6, 1.6 | 3.8, 3.3, 3.4 | 4.4, 3.7, 3.8 | 9.0, 7.3, 6.5 |
 | 919c0c93: and batches chosen on all cores | 1.6, 1.7, 1.6 | 3.1, 3.1, 3.1 | 3.4, 3.4, 3.5 | 7.0, 7.0, 7.3 |
 
-So the typical search takes 2.6 times the limit above, and the p99 4.5 times. Single searches of 27 to 43 ms are not explained.
+These ran in turn, on another day. Offering the outlines to the kernel costs nothing that shows, and the heap's peak rose by about 5 MB.
+
+| Commit | p50, ms | p99 | The slowest kind's p99 | p99 from when due |
+| --- | --- | --- | --- | --- |
+| f999db15: outlines as plain heap | 1.8, 1.6, 1.4 | 3.4, 3.3, 2.6 | 3.6, 3.7, 2.9 | 8.9, 8.4, 5.2 |
+| ee580f26: outlines that the kernel can take | 1.4, 1.6, 1.5 | 2.8, 3.2, 2.8 | 3.2, 3.5, 3.2 | 5.7, 7.3, 6.0 |
+
+So the typical search takes 2.4 times the limit above, and the p99 4.2 times. Single searches of 23 to 64 ms are not explained.
 
 At 200 kbps, on real texts and a busy machine, the tablet caught up in 115 s, where its 2.52 MB take 101. It drained in 863 s, where its 21.18 MB take 847. Both phases are the link's, and were spent sending.

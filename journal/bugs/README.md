@@ -38,7 +38,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
 - [The simulator's seeds that still fail](open-seeds.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
-- [An app that suddenly takes much memory is killed beside outlines](open-sudden-allocation-beside-outlines.md)
 - [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
@@ -251,6 +250,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An old bundle and a first download were taken for each other](old-bundle-and-a-first-download.md)
 - [One region's failure kept a sync from the others](one-region-starves-another.md)
 - [A download kept dropped outlines, and the tablet was killed](outlines-pinned-by-a-download.md)
+- [An app that suddenly took much memory was killed beside outlines](sudden-allocation-beside-outlines.md)
 - [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)

@@ -136,3 +136,11 @@ A busy node's word ends that, but `Seats::are_tasks_late` goes by a mean over 2 
 
 **The wait of 47 s is explained only from the code.** `Seats::ask` gives appointments of up to a second plus twice the shortage's age, if enough clients wait. A client adds up to three eighths, and while the cloud is busy it tries no other node.
 Nothing calls it back when seats are free again. So a client that is refused once more 12 s into a shortage can return at 47 s. A bound of half the shortage's age would make that 23 s, at the cost of more refusals.
+
+## The question for a second run on several machines
+
+**Does the whole fleet drain to the last capture within the documented 1,500 s, with the checker's verdict, when nodes are silently lost at the peak? With which figures?**
+One machine of 32 cores can't answer that, since nodes and driver fill it at half the rate.
+
+The smallest cluster that answers it has 146 cores. The stand-ins were 7% busy and kept 43 GB, so two machines of 32 GB do in place of four. The drivers were 48% busy, so 25 of 2 cores do in place of 20 of 3.
+The nodes stay 16, as six fill their tunnels. They get 5 cores in place of 4, since the tunnel, the gateway and the host had filled the busiest three.

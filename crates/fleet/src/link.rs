@@ -24,7 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// The least that is read at a time: one packet.
-const PACKET_BYTES: usize = 1400;
+pub(crate) const PACKET_BYTES: usize = 1400;
 /// How long a burst may be. It lets a link make up for timers that fire late.
 const BURST: Duration = Duration::from_millis(5);
 /// The most reads that can be on their way at once, in one direction of one connection.

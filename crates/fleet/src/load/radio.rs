@@ -23,7 +23,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
-use crate::link::{Direction, Quality, Usage};
+use crate::link::{Direction, PACKET_BYTES, Quality, Usage};
 
 /// How late a timer may fire without costing the link any of its rate.
 const TIMER_SLACK: Duration = Duration::from_millis(40);
@@ -168,13 +168,18 @@ impl Radio {
     }
 
     /// Reserves air time for some bytes, and says when they will have crossed.
+    ///
+    /// Bursts only spare system calls, and a link's connections take turns by the packet. So a few bytes
+    /// overtake up to a burst. Whatever is reserved next waits for both, which keeps the rate.
     fn reserve(&self, bytes: usize, direction: Direction) -> Instant {
         let mut state = self.state.lock();
         state.usage.count(bytes as u64, direction);
-        let time = state.quality.time_for(bytes as u64);
-        let free_at = &mut state.free_at[direction as usize];
-        *free_at = (Instant::now() - TIMER_SLACK).max(*free_at) + time;
-        *free_at
+        let [time, others_turns, burst] =
+            [bytes, bytes.next_multiple_of(PACKET_BYTES), self.burst_bytes.max(READ_BYTES)]
+                .map(|bytes| state.quality.time_for(bytes as u64));
+        let (free_at, now) = (&mut state.free_at[direction as usize], Instant::now() - TIMER_SLACK);
+        *free_at = now.max(*free_at) + time;
+        (now + time + others_turns).clamp(*free_at - burst, *free_at)
     }
 }
 
@@ -387,6 +392,17 @@ mod tests {
         let usage = radio.usage();
         assert_eq!((usage.bytes_up, usage.bytes_down), (300_000, 300_000));
         assert!(usage.up_time + 2 * TIMER_SLACK >= GOOD.time_for(450_000), "{usage:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_request_waits_for_one_packet_of_a_burst_and_the_rate_holds() {
+        let (quality, began) = (Quality::FIELD, Instant::now());
+        let radio = Radio::new(quality, 16_800, began, random(1, 1));
+        let crossed = |bytes| radio.reserve(bytes, Direction::Up) - began;
+        crossed(16_800);
+        assert!(crossed(400) <= quality.time_for(1800));
+        let last = (0..1000).map(|_| crossed(400)).last().unwrap();
+        assert!(last >= quality.time_for(399_000), "{last:?}");
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ mod tests;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -138,7 +138,7 @@ impl RadioTransport {
     }
 
     /// A connection for `request`, with the pool that it goes back to.
-    async fn route<B>(&self, request: &mut Request<B>) -> io::Result<(Connection, Arc<Pool>)> {
+    async fn route<B>(&self, request: &mut Request<B>) -> io::Result<(Connection, Weak<Pool>)> {
         let uri = std::mem::take(request.uri_mut());
         let (origin, path) =
             (uri.authority().map_or("", |origin| origin.as_str()), uri.path_and_query());
@@ -151,8 +151,11 @@ impl RadioTransport {
         // A tablet's HTTP library sends this too, and its bytes count.
         headers.insert(header::ACCEPT, HeaderValue::from_static("*/*"));
 
-        let idle = self.idle.lock().clone();
-        let connection = match idle.take(endpoint) {
+        let (taken, idle) = {
+            let idle = self.idle.lock();
+            (idle.take(endpoint), Arc::downgrade(&idle))
+        };
+        let connection = match taken {
             Some(connection) => connection,
             // A handshake's state would otherwise take room in each request for as long as that lasts.
             None => Box::pin(self.connect(endpoint, &uri)).await?,
@@ -185,7 +188,7 @@ impl RadioTransport {
     async fn send_on(
         &self,
         Connection { endpoint, io, sent }: Connection,
-        idle: Arc<Pool>,
+        idle: Weak<Pool>,
         request: Request<RequestBody>,
         activity: Option<Activity>,
     ) -> io::Result<Response<Body>> {
@@ -200,7 +203,9 @@ impl RadioTransport {
             let Some(exchange) = &mut open else { return Poll::Ready(None) };
             let chunk = ready!(exchange.poll_body(context));
             let ended = open.take_if(|exchange| chunk.is_err() || exchange.is_over());
-            if let Some(io) = ended.and_then(Exchange::into_io) {
+            if let Some(io) = ended.and_then(Exchange::into_io)
+                && let Some(idle) = idle.upgrade()
+            {
                 idle.put(Connection { endpoint, io, sent: sent.clone() });
             }
             Poll::Ready(Some(chunk).filter(|chunk| !chunk.as_ref().is_ok_and(Bytes::is_empty)))
@@ -247,8 +252,7 @@ impl Transport for RadioTransport {
     }
 
     fn reconnect(&self) {
-        // Requests under way still hold the old pool, which a tablet's HTTP library closes at once.
-        std::mem::take(&mut *self.idle.lock()).close_all();
+        *self.idle.lock() = Arc::default();
     }
 }
 

@@ -29,10 +29,6 @@ struct Idle {
 }
 
 impl Pool {
-    pub fn close_all(&self) {
-        self.0.lock().clear();
-    }
-
     pub fn put(&self, connection: Connection) {
         let connection = Arc::new(Mutex::new(Some(connection)));
         let watched = connection.clone();

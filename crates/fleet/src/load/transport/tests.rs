@@ -8,6 +8,7 @@ use axum::serve::ListenerExt;
 use cellsync_sync::{HttpTransport, UploadPiece};
 use futures::TryStreamExt;
 use http::StatusCode;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::{Barrier, Notify};
 
 use super::*;
@@ -87,15 +88,43 @@ async fn opened(make: impl FnOnce(Endpoint) -> Box<dyn Transport>) -> Vec<(&'sta
     counts
 }
 
+fn light_transport(node: Endpoint) -> Box<dyn Transport> {
+    let quality = Quality { kbps: 100_000, ..Quality::default() };
+    let radio = Arc::new(Radio::new(quality, 8400, Instant::now(), random(1, 1)));
+    let destinations = Arc::new(Destinations::new(&[node], None).unwrap());
+    Box::new(RadioTransport::new(destinations, radio, Arc::new(Unobserved)))
+}
+
+fn tablets_transport(_: Endpoint) -> Box<dyn Transport> {
+    Box::new(HttpTransport::new(None).unwrap())
+}
+
 #[tokio::test]
 async fn a_light_client_opens_and_keeps_connections_as_a_tablet_does() {
-    let light = opened(|node| {
-        let quality = Quality { kbps: 100_000, ..Quality::default() };
-        let radio = Arc::new(Radio::new(quality, 8400, Instant::now(), random(1, 1)));
-        let destinations = Arc::new(Destinations::new(&[node], None).unwrap());
-        Box::new(RadioTransport::new(destinations, radio, Arc::new(Unobserved)))
-    });
-    let light = light.await;
-    assert_eq!(light, opened(|_| Box::new(HttpTransport::new(None).unwrap())).await);
+    let light = opened(light_transport).await;
+    assert_eq!(light, opened(tablets_transport).await);
     assert_eq!(Vec::from_iter(light.iter().map(|step| step.1)), [1, 0, 1, 1, 1, 1, 2]);
+}
+
+#[tokio::test]
+async fn a_connection_from_before_a_reconnect_closes_after_its_reply_though_another_goes_on() {
+    for make in [tablets_transport, light_transport] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = Endpoint::new(listener.local_addr().unwrap(), false);
+        let transport = make(node.clone());
+        let begin_reply = async || {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            while socket.read_line(&mut String::new()).await.unwrap() > "\r\n".len() {}
+            socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n").await.unwrap();
+            socket
+        };
+        let ask = || transport.send(Request::get(&node.url).body(Bytes::new()).unwrap());
+        let _goes_on = tokio::join!(ask(), begin_reply());
+        let (reply, mut socket) = tokio::join!(ask(), begin_reply());
+        transport.reconnect();
+        socket.write_all(b"ok").await.unwrap();
+        reply.unwrap().into_body().try_collect::<Vec<_>>().await.unwrap();
+        let end = tokio::time::timeout(Duration::from_secs(60), socket.read_u8()).await;
+        assert!(end.is_ok(), "{transport:?} keeps it open");
+    }
 }

@@ -121,6 +121,11 @@ impl Prober {
         matches!(self.answers.lock().get(url), Some(&(then, false)) if is_recent(Some(then)))
     }
 
+    /// When any probe was last answered.
+    pub fn last_answer(&self) -> Option<Instant> {
+        self.answers.lock().values().map(|&(then, _)| then).max()
+    }
+
     pub fn has_been_healthy_since(&self, url: &str, since: Instant) -> bool {
         matches!(self.answers.lock().get(url), Some(&(then, true)) if then > since)
     }

@@ -33,8 +33,8 @@ const OPENING_TIME: Duration = Duration::from_millis(700);
 const PUNCTUAL_SILENCE: Duration = Duration::from_millis(3500);
 /// How long a stream that is over is given to end in good order, so that its connection serves again.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
-/// A stream that has worked for this long closes the connections that surveys and probes have left idle.
-/// Each takes a node's memory, just when all tablets upload.
+/// A stream closes the connections that surveys and probes have left idle, this long after its start and
+/// after any later probes. Each takes a node's memory, just when all tablets upload.
 const SETTLING_TIME: Duration = Duration::from_secs(5);
 
 /// What a stream tells its owner.
@@ -92,7 +92,8 @@ impl Link {
             is_sent_away: false,
             heard: Instant::now(),
             hint: None,
-            settles_at: Some(Instant::now() + SETTLING_TIME),
+            began: Instant::now(),
+            settled: None,
         };
         tokio::spawn(async move {
             let outcome = tokio::select! {
@@ -132,7 +133,9 @@ struct Driver {
     heard: Instant,
     /// The URL that the last answer named for uploads.
     hint: Option<String>,
-    settles_at: Option<Instant>,
+    began: Instant,
+    /// When it last closed the idle connections.
+    settled: Option<Instant>,
 }
 
 impl Driver {
@@ -174,10 +177,17 @@ impl Driver {
                 if is_over {
                     return Ok(());
                 }
-                if self.settles_at.take_if(|at| *at <= Instant::now()).is_some() {
-                    self.link.transport.close_idle();
-                }
+                self.close_idle_if_due();
             }
+        }
+    }
+
+    /// That is not done regularly, as the connections that are in use then serve no further request.
+    fn close_idle_if_due(&mut self) {
+        let last_opened = self.link.prober.last_answer().unwrap_or(self.began).max(self.began);
+        if last_opened.elapsed() >= SETTLING_TIME && self.settled <= Some(last_opened) {
+            self.settled = Some(Instant::now());
+            self.link.transport.close_idle();
         }
     }
 
@@ -298,5 +308,69 @@ fn split_message(unsplit: &mut BytesMut) -> Attempt<Option<BytesMut>> {
         Ok(len) => Ok((len <= unsplit.len()).then(|| unsplit.split_to(len))),
         Err(WireError::Cut) => Ok(None),
         Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_protocol::{Collection, Deferred, Dtype, Token, routes, seal};
+    use futures::stream;
+    use http::{Request, Response};
+    use parking_lot::Mutex;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::pace::Pace;
+    use crate::urls::Urls;
+    use crate::{Transport, UploadPieces};
+
+    /// A node that answers probes at once, and an upload twice a second.
+    #[derive(Debug, Default)]
+    struct Node {
+        closed_idle: Mutex<Vec<Instant>>,
+    }
+
+    fn reply(body: Body) -> io::Result<Response<Body>> {
+        Ok(Response::builder().header("content-type", routes::CONTENT_TYPE).body(body).unwrap())
+    }
+
+    #[async_trait::async_trait]
+    impl Transport for Node {
+        async fn send(&self, _: Request<Bytes>) -> io::Result<Response<Body>> {
+            reply(stream::empty().boxed())
+        }
+
+        async fn send_stream(&self, _: Request<UploadPieces>) -> io::Result<Response<Body>> {
+            let headers = [("content-type".into(), routes::CONTENT_TYPE.into())].into();
+            let answer = Bytes::from(seal(&Deferred { status: 200, headers, body: Vec::new() }));
+            let answers = stream::repeat(answer).then(async |answer| {
+                sleep(Heartbeat::INTERVAL).await;
+                Ok(answer)
+            });
+            reply(answers.boxed())
+        }
+
+        fn close_idle(&self) {
+            self.closed_idle.lock().push(Instant::now());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_closes_idle_connections_after_its_start_and_once_more_after_later_probes() {
+        let (node, began, (metric, model)) =
+            (Arc::new(Node::default()), Instant::now(), Default::default());
+        let collection = Collection { id: 1, dim: 2, metric, model, dtype: Dtype::F32 };
+        let token = Token { collection, device: "t".into(), regions: Vec::new(), secret: [0; 32] };
+        let (urls, patience) = (Urls::new(vec!["https://a".into()]), Duration::from_secs(10));
+        let link = Arc::new(Link::new(node.clone(), urls, &token, String::new(), patience));
+        let speed = Pace::default().speed;
+        let _stream = link.open_stream("/".into(), "upload".into(), speed, &Budget::default());
+        for pause_s in [20, 2] {
+            sleep(Duration::from_secs(pause_s)).await;
+            assert!(link.prober.is_healthy("https://a").await);
+        }
+        sleep(Duration::from_secs(60)).await;
+        let closed = node.closed_idle.lock();
+        assert_eq!(Vec::from_iter(closed.iter().map(|&at| (at - began).as_secs())), [5, 27]);
     }
 }

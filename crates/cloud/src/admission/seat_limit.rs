@@ -16,6 +16,11 @@ pub(super) const LATE_TASKS: Duration = Duration::from_millis(120);
 const LATE_CONFIRMATIONS: Duration = Duration::from_secs(2);
 /// A queue that is gone after so many rounds was a burst. A cut takes about as long to show.
 const ROUNDS_TO_STAND: u32 = 2;
+/// The burst after the loss of another node lasts about this long: its tablets' probes and handshakes,
+/// and the first reads of its regions.
+const TAKEOVER: Duration = Duration::from_secs(10);
+/// Load can make other nodes seem lost too, so that is an excuse only once in this time.
+const BETWEEN_TAKEOVERS: Duration = Duration::from_secs(120);
 /// A queue is draining by itself if its delay falls to this part in a round.
 const DRAINING: f64 = 0.85;
 /// The parts of the seats that a cut leaves, at the least and at the most.
@@ -49,6 +54,7 @@ pub(super) struct SeatLimit {
     /// The delay as a multiple of its target, in the last round that showed any.
     load: f64,
     late_rounds: u32,
+    takeover_began: Option<Instant>,
 }
 
 /// A stretch of rounds with about one delay: the seats at its start, and the cuts since.
@@ -94,6 +100,17 @@ impl SeatLimit {
         }
     }
 
+    /// Puts off the first cut, as another node was lost. One that has a limit already was short before.
+    pub fn begin_takeover(&mut self) {
+        if self.limit.is_none() && !self.began_takeover_within(BETWEEN_TAKEOVERS) {
+            self.takeover_began = Some(Instant::now());
+        }
+    }
+
+    fn began_takeover_within(&self, time: Duration) -> bool {
+        self.takeover_began.is_some_and(|began| began.elapsed() < time)
+    }
+
     /// Ends a round in which so many devices were `seated`, and tasks ran this late.
     pub fn end_round(&mut self, seated: usize, is_anyone_waiting: bool, lateness: Duration) {
         self.most_confirmed =
@@ -113,7 +130,10 @@ impl SeatLimit {
             let regained = if load < LIGHT_LOAD { self.proven().min(2 * seated) } else { 0 };
             let grown = scaled(1.0 + GROWTH * (1.0 - load).powi(2)).max(regained);
             self.limit = self.limit.filter(|_| is_anyone_waiting).map(|limit| limit.max(grown));
-        } else if self.late_rounds >= ROUNDS_TO_STAND && !is_draining {
+        } else if self.late_rounds >= ROUNDS_TO_STAND
+            && !is_draining
+            && !self.began_takeover_within(TAKEOVER)
+        {
             // A saturated node's delay is in proportion to its seats. The root keeps a cut from
             // overshooting, as that delay is seen late.
             let cut = scaled(load.cbrt().recip().clamp(DEEPEST_CUT, SLIGHTEST_CUT));

@@ -124,6 +124,11 @@ impl Seats {
         self.renew(device);
     }
 
+    /// Notes that another node has stopped answering, whose devices and regions will come at once.
+    pub fn note_lost_peer(&self) {
+        self.state.lock().limit.begin_takeover();
+    }
+
     /// How many devices have a seat, and how many wait for one.
     pub fn counts(&self) -> (usize, usize) {
         let mut state = self.state.lock();

@@ -177,6 +177,9 @@ impl Cluster {
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
             }
+            if answer.is_none() && peer.liveness.lock().steady.is_some() {
+                self.seats.note_lost_peer();
+            }
             let (status, mut liveness) =
                 (answer.map(|answer| answer.status()), peer.liveness.lock());
             liveness.steady =

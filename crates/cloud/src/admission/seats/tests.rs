@@ -264,6 +264,37 @@ async fn the_seats_that_a_burst_of_other_work_has_cost_are_soon_filled_again() {
     assert!(node.refusals > 0 && node.run(10).await > 0.9 * 2500.0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_burst_after_the_loss_of_another_node_makes_no_tablet_wait_for_a_seat() {
+    let mut node = Model::new(Bottleneck::Processors, 3400);
+    node.add(2400);
+    node.run(60).await;
+    let refusals = node.refusals;
+    node.add(560);
+    for second in 0..8 {
+        if second == 2 {
+            node.seats.note_lost_peer();
+        }
+        node.spend(2000.0);
+        node.run(1).await;
+    }
+    node.run(30).await;
+    assert_eq!(node.refusals, refusals);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overloaded_node_limits_its_seats_though_others_keep_seeming_lost() {
+    for bottleneck in BOTTLENECKS {
+        let mut node = Model::new(bottleneck, 1000);
+        node.add(2000);
+        for _ in 0..90 {
+            node.seats.note_lost_peer();
+            node.run(1).await;
+        }
+        assert!(node.run(30).await >= 900.0 && node.seats.counts().0 < 1500);
+    }
+}
+
 /// What a node confirms in the last ten seconds of a minute, as a share of its capacity. Five times that
 /// arrive as fast as it takes them, each at this cost in all.
 async fn share_after_a_minute_of_overload(arrival_cost: f64) -> f64 {

@@ -120,3 +120,26 @@ async fn a_node_with_a_full_link_keeps_its_regions_and_is_sent_no_tablet_that_ha
     beside_a_crowd(full, watch).await;
     assert_eq!(other.metric("cellsync_failovers_total").await, 0.0);
 }
+
+/// The seconds until a node whose link is full first makes a tablet wait.
+async fn seconds_until_seats_are_cut(loses_peer: bool) -> u64 {
+    let cluster = Cluster::new(Tuning::default());
+    let [full, other, _] = &crate::failover::writer_first(&cluster).await;
+    let seconds = Cell::new(0);
+    let watch = async {
+        other.deaf.send_replace(loses_peer);
+        while full.metric("cellsync_waiting_devices").await == 0.0 {
+            wait(1).await;
+            seconds.update(|count| count + 1);
+        }
+    };
+    beside_a_crowd(full, watch).await;
+    seconds.get()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_just_lost_a_peer_keeps_its_seats_for_ten_seconds() {
+    let (usual, after_loss) =
+        (seconds_until_seats_are_cut(false).await, seconds_until_seats_are_cut(true).await);
+    assert!(usual < 10 && (11..20).contains(&after_loss), "{usual} and {after_loss}");
+}

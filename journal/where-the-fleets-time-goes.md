@@ -144,3 +144,5 @@ One machine of 32 cores can't answer that, since nodes and driver fill it at hal
 
 The smallest cluster that answers it has 146 cores. The stand-ins were 7% busy and kept 43 GB, so two machines of 32 GB do in place of four. The drivers were 48% busy, so 25 of 2 cores do in place of 20 of 3.
 The nodes stay 16, as six fill their tunnels. They get 5 cores in place of 4, since the tunnel, the gateway and the host had filled the busiest three.
+
+**Those drivers were too small, so I stopped that run after three minutes.** The hosts withheld a quarter of their time, and the rest was full. The question stands, for 20 drivers of 3 cores, and 156 cores in all.

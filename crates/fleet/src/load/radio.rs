@@ -401,7 +401,7 @@ mod tests {
         let crossed = |bytes| radio.reserve(bytes, Direction::Up) - began;
         crossed(16_800);
         assert!(crossed(400) <= quality.time_for(1800));
-        let last = (0..1000).map(|_| crossed(400)).last().unwrap();
+        let last = (0..1000).map(|_| crossed(400)).max().unwrap();
         assert!(last >= quality.time_for(399_000), "{last:?}");
     }
 

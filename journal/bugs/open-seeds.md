@@ -109,14 +109,9 @@ After that fix all of those pass, also with the longer wait below. Two of seeds 
 Its node's calendar was right, so it then waited to pass those versions, and answered 65 s after the call. The simulator gave each call 20 s, where the real client gives 120 s. It now adds a restore's two waits, of at most 10 s and 61 s, to that call alone.
 The first guess, that the claim was never taken, came from the last line of the log.
 
-**Seed 3061 still fails. It is [the known issue](../../docs/known-issues.md) that wrong clocks can pick the earlier of two folders' writes.** A tablet's search finds a capture that it had deleted 21 s before.
-
-1. One node's calendar jumps 9.9 s ahead, and the tablet's 25 minutes back. [A slow calendar follows the later of the cloud's two clocks](../../docs/protocol.md#wrong-clocks), so an add at 22.0 s gets the time 32.1 s.
-2. The tablet comes back with a disk from before that add, and deletes its id at 26.3 s. That open is dated rightly, so the delete loses, and counts in `overruled_writes`.
-3. The first version that it then installs has the record.
+**Seed 3061 showed that [two wrong clocks make a delete lose](open-two-wrong-clocks-make-a-delete-lose.md),** which is a known issue. A tablet's search finds a capture that it had deleted 21 s before.
+One node's calendar had jumped 9.9 s ahead, and the tablet's 25 minutes back, so an add at 22.0 s got the time 32.1 s. An old disk deleted its id at 26.3 s.
 
 The first guess was the mapped pages that had just failed, but the record was shown while the index was undamaged. The seed passes with either jump left out, though it then plays differently.
-`an_old_disks_delete_wins_or_is_listed_after_a_slow_calendar_has_followed_a_fast_node` has the history with no damage. The delete wins under either wrong clock alone. Under both it loses, and the app and the back office are told.
 
 So the check asks for more than [the promise on the order of writes](../../docs/promises.md#what-the-cloud-adds): outside the races, the model knows nothing of calendars, and has a tablet's delete beat what its lost disk wrote. It has not been loosened.
-A better rule may exist. A region notes a time as [ahead](fast-time-that-had-come.md) only if it passes both of the cloud's clocks, and here the store's time alone would have shown it. That was not tried, as the store's time may lag.

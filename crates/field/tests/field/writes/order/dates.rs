@@ -69,25 +69,32 @@ async fn an_old_disks_correction_wins_though_its_calendar_jumps_before_it_and_be
     }
 }
 
+/// A tablet adds a capture through a node, with their calendars so many seconds ahead. It comes
+/// back with a disk from before that add, and deletes the id. Returns it before its next sync.
+async fn delete_on_an_old_disk(node_seconds: i64, seconds: i64) -> (Site, Tablet) {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.sync().await;
+    let old_disk = tablet.copy(1);
+    site.restart_node_under(Arc::new(Shifted(site.clock.clone(), node_seconds * 1000))).await;
+    let tablet = reopen(tablet, seconds, true);
+    tablet.add([100]);
+    tablet.sync().await;
+    drop(tablet);
+    site.restart_node().await;
+    advance(4 * SECOND).await;
+
+    let tablet = reopen(old_disk, seconds, true);
+    tablet.engine.delete(&["t/100"]).unwrap();
+    advance(MINUTE).await;
+    (site, tablet)
+}
+
 /// A slow calendar follows the later of the cloud's two clocks, as the store's time may lag.
 #[tokio::test(start_paused = true)]
 async fn an_old_disks_delete_wins_or_is_listed_after_a_slow_calendar_has_followed_a_fast_node() {
     for (node_seconds, seconds) in [(10, 0), (0, -1500), (10, -1500)] {
-        let mut site = Site::new("share").await;
-        let tablet = site.tablet().await;
-        tablet.sync().await;
-        let old_disk = tablet.copy(1);
-        site.restart_node_under(Arc::new(Shifted(site.clock.clone(), node_seconds * 1000))).await;
-        let tablet = reopen(tablet, seconds, true);
-        tablet.add([100]);
-        tablet.sync().await;
-        drop(tablet);
-        site.restart_node().await;
-        advance(4 * SECOND).await;
-
-        let tablet = reopen(old_disk, seconds, true);
-        tablet.engine.delete(&["t/100"]).unwrap();
-        advance(MINUTE).await;
+        let (site, tablet) = delete_on_an_old_disk(node_seconds, seconds).await;
         let overruled = tablet.sync().await.overruled_writes;
         let has_lost = own(&tablet) == set([100]);
         assert!(!has_lost || (node_seconds != 0 && seconds != 0), "{node_seconds}, {seconds}");
@@ -97,6 +104,15 @@ async fn an_old_disks_delete_wins_or_is_listed_after_a_slow_calendar_has_followe
             assert_eq!(listed(&site, "r").await, ["t/100"], "the back office isn't told");
         }
     }
+}
+
+/// See journal/bugs/open-two-wrong-clocks-make-a-delete-lose.md.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the deleted capture is back"]
+async fn an_old_disks_delete_wins_though_its_calendar_was_slow_and_a_nodes_was_fast() {
+    let (_site, tablet) = delete_on_an_old_disk(10, -1500).await;
+    tablet.sync().await;
+    assert!(own(&tablet).is_empty(), "the deleted capture is back");
 }
 
 #[tokio::test(start_paused = true)]

@@ -81,10 +81,11 @@ impl Files {
 
     /// Durably wants those of `names` that the device lacks, in this order and before all others.
     pub fn want(&self, names: &[FileName]) -> Result<()> {
-        let (mut lacking, mut has_new) = (Vec::new(), false);
+        let (mut lacking, mut has_new, mut has_cached) = (Vec::new(), false, false);
         for &name in names {
             if self.size_of(&self.path(CACHE, name))?.is_some() {
                 self.uses.lock().note(name);
+                has_cached = true;
             } else if self.outgoing_named(name).is_none() {
                 has_new |= !self.queues.wanted.lock().contains(&name);
                 lacking.push(name);
@@ -99,6 +100,10 @@ impl Files {
         // An earlier call for the same names may have failed before its sync.
         if !lacking.is_empty() {
             self.disk.sync_dir(&self.root.join(WANTED))?;
+        }
+        // A cached file stands for its want, and a download doesn't sync that folder.
+        if has_cached {
+            self.disk.sync_dir(&self.root.join(CACHE))?;
         }
         Ok(())
     }

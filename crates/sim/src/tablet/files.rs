@@ -20,6 +20,7 @@ impl Tablet {
             if self.is_dead() {
                 self.stop();
                 if sim.chance(0.3) {
+                    sim.trace(format_args!("{} loses its power", self.name));
                     self.disk.lose_power();
                 }
             }
@@ -29,6 +30,7 @@ impl Tablet {
             match (sim.range(0..8), any_name) {
                 (0..2, _) => self.save_file(&engine, model)?,
                 (2..4, Some(name)) => {
+                    sim.trace(format_args!("{} wants {name}", self.name));
                     if self.attempt(0, || engine.want_files(&[name.to_string()]))? {
                         model.lock().wanted.insert((self.name.clone(), name));
                     }

@@ -163,6 +163,26 @@ async fn a_name_stays_wanted_until_its_copy_in_the_cache_is_durable() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_want_that_is_repeated_after_a_failure_and_a_download_outlasts_a_power_loss() {
+    let (site, _) = site_with_files("hold").await;
+    let (empty, manual) = (site.tablet().await, photo(1, 3500));
+    let name = site.put_file("r", &manual).await;
+    for seed in 0..80 {
+        let tablet = empty.copy(seed);
+        tablet.disk.inject(seed % 8, Fault::Error);
+        if tablet.engine.want_files(&[&name]).is_ok() {
+            continue;
+        }
+        tablet.sync_files().await;
+        tablet.engine.want_files(&[&name]).unwrap();
+
+        let tablet = tablet.restart(|disk, _| disk.lose_power());
+        tablet.sync_files().await;
+        assert!(tablet.engine.file(&name).unwrap().as_ref() == Some(&manual), "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_cache_keeps_to_its_limit_and_to_the_files_that_were_used_last() {
     let (site, _) = site_with_files("hold").await;
     let tablet = site.tablet().await.restart(|_, options| options.file_cache_bytes = 100 << 10);

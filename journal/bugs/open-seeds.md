@@ -115,3 +115,20 @@ One node's calendar had jumped 9.9 s ahead, and the tablet's 25 minutes back, so
 The first guess was the mapped pages that had just failed, but the record was shown while the index was undamaged. The seed passes with either jump left out, though it then plays differently.
 
 So the check asks for more than [the promise on the order of writes](../../docs/promises.md#what-the-cloud-adds): outside the races, the model knows nothing of calendars, and has a tablet's delete beat what its lost disk wrote. It has not been loosened.
+
+## Seeds 9,000,000 to 9,005,999, on 9b58d567
+
+Two of the 6,000 failed, and neither in [the checks that had just been narrowed](simulator-excuses.md). Seed 3061 still fails on that commit.
+
+**Seed 9004937** failed with "never gets", as [a repeated want was lost with the power](repeated-want-was-lost.md). That is fixed.
+
+**Seed 9004892 still fails. It comes from how the simulator runs a restore, and the command can't meet it in this way.** The restore ends with "the rollback that made version 29 may have been confirmed, and can't be made again".
+
+1. In an unrestored store, [only the restore erases what is overdue](nodes-beside-a-restore.md), and not ahead of a rollback in the log. It is known by its process holding the store's claim.
+2. The simulator calls `Node::restore_after` on a serving node, so that node's own publishing holds the claim too.
+3. The restore moved the store's time on, which made an erasure overdue. The node began it just before the lost slots were grafted, saw no rollback, and expired version 12, to which a lost rollback goes back.
+
+Temporary tracing showed the erasure begin with the claim, at the backup's last slot. That the node's upkeep began it is inferred, as the restore publishes nothing at that step.
+`cellsync restore --lost-store` runs no upkeep, and no node beside it has its claim. `POST /v1/restore` carries no rollback over. The first guesses were a collection, and a node that had read only a part of the graft.
+
+The remedy is for `Node::restore_after` to take a context of its own, as the command does. Many tests rest on that call, so it was left. The check has not been loosened.

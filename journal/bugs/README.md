@@ -39,6 +39,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [The simulator's seeds that still fail](open-seeds.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
+- [Two wrong clocks make an old disk's delete lose](open-two-wrong-clocks-make-a-delete-lose.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
 
@@ -159,6 +160,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
 - [A sync of files succeeded while their folder was missing](absent-outbox-passed-for-empty.md)
 - [A damaged file was no longer wanted after a power loss](damaged-file-was-no-longer-wanted.md)
+- [A repeated want was lost with the power](repeated-want-was-lost.md)
 - [Shared captures were evicted as if they were held](evicted-as-held.md)
 - [A deleted capture returned after a wipe and an old bundle](forgotten-delete-and-old-bundle.md)
 - [Uploads stopped behind 256 streams that had no write left](forgotten-streams.md)

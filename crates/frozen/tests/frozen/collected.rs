@@ -19,7 +19,8 @@ async fn a_repair_takes_lost_floors_from_their_copies_and_brings_back_nothing_er
     let floors = store.path().join("regions/north/floors");
     let before = read_files(&floors).unwrap();
     std::fs::remove_dir_all(&floors).unwrap();
-    assert_eq!(store_at(&store).repair_from(store_at(&backup)).await.unwrap(), [""; 0]);
+    let report = store_at(&store).repair_from(store_at(&backup)).await.unwrap();
+    assert_eq!(report, ["found: the stored object regions/north lacks slot 1"]);
     assert_eq!(read_files(&floors).unwrap(), before);
     assert!(has_text(backup.path(), &asset_code(ERASED)));
     assert!(!has_text(store.path(), &asset_code(ERASED)));

@@ -36,13 +36,13 @@ pub struct Snapshot {
     /// The most records that a cell had when the epoch began, and has now.
     pub largest_cell: (u32, u32),
     pub codes: CodeQuality,
-    /// The size of all packs that were ever published.
+    /// The size of all packs that were ever published. A version without one counts as its whole region.
     pub pack_offset: u64,
     /// Whether this version passed a milestone of the pack offset, or began an epoch.
     pub is_milestone: bool,
     /// The packs' sizes, each faded by its age over [`FADE_MS`] as of the manifest's time.
     pub recent_pack_bytes: f64,
-    /// Packs lead to the newest version from this one and all later.
+    /// The packs that lead on from this version and all later are kept.
     pub bridged_from: u64,
     /// No step leads to a version below this any more.
     pub versions_from: u64,
@@ -298,7 +298,7 @@ pub struct Link {
     /// The last snapshot that had the earlier version.
     pub snapshot: u64,
     pub target: Manifest,
-    /// [`Snapshot::pack_offset`] before and after.
+    /// [`Snapshot::pack_offset`] before and after its pack.
     pub pack_offset: (u64, u64),
     /// Whether the earlier version was a milestone.
     pub is_shared: bool,
@@ -306,6 +306,13 @@ pub struct Link {
     pub begins_epoch: bool,
     /// [`Snapshot::known_codes`] before. Earlier releases neither write nor read it.
     pub known_codes: u64,
+}
+
+impl Link {
+    /// It has none if the change was too large, or replaced all codes.
+    pub fn has_pack(&self) -> bool {
+        self.pack_offset.0 < self.pack_offset.1
+    }
 }
 
 /// The bytes of a pack, and of those before it, that some devices can do without.

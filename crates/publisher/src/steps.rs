@@ -82,7 +82,8 @@ impl Publication {
                 BTreeMap::from_iter(snapshot.trees.links.get_many(&self.blobs, keys).await?);
             let backlog = |&version: &u64| match links.get(&version.into()) {
                 Some(link) if version >= snapshot.bridged_from => {
-                    Ok(snapshot.pack_offset - decode::<Link>(link)?.pack_offset.0)
+                    let by_packs = snapshot.pack_offset - decode::<Link>(link)?.pack_offset.0;
+                    Ok(by_packs.min(self.comparing_bytes(&snapshot, u64::MAX)))
                 }
                 _ if version < snapshot.manifest.version => Ok(snapshot.record_bytes),
                 _ => Ok(0),
@@ -230,7 +231,8 @@ impl Publication {
             snapshot.trees.links.scan(version.into(), LINK_BLOCKS * self.shared.tuning.block_bytes);
         let links = scan.next(&self.blobs).await?.unwrap_or_default();
         let hops = links.iter().map(|(from, link)| Ok((*from as u64, decode(link)?)));
-        let hops: Vec<Hop> = hops.collect::<Result<_>>()?;
+        let mut hops: Vec<Hop> = hops.collect::<Result<_>>()?;
+        hops.truncate(hops.iter().take_while(|hop| hop.1.has_pack()).count());
         let is_linked = hops.first().is_some_and(|hop| hop.0 == version);
         if !is_linked || self.is_comparing_cheaper(snapshot, &hops[0]) {
             return Ok(None);
@@ -255,11 +257,15 @@ impl Publication {
         }
         let whole = snapshot.pack_offset - start;
         let by_packs = whole - known_codes;
-        // Comparing fetches a list of members, and the records that differ: the region at most.
-        // Packs are shared between devices, so it must save more than a little.
+        // Packs are shared between devices, so comparing must save more than a little.
         let differing = whole.saturating_sub(cancelled) + tuning.milestone_bytes();
-        by_packs
-            > 8 * snapshot.manifest.count + differing.min(snapshot.record_bytes + tuning.step_bytes)
+        by_packs > self.comparing_bytes(snapshot, differing)
+    }
+
+    /// Comparing fetches a list of members, and the `differing` bytes of records: about the region at most.
+    fn comparing_bytes(&self, snapshot: &Snapshot, differing: u64) -> u64 {
+        let most = snapshot.record_bytes + self.shared.tuning.step_bytes;
+        8 * snapshot.manifest.count + differing.min(most)
     }
 
     /// How many of `hops` make the next step.

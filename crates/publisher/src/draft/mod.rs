@@ -333,15 +333,15 @@ impl<'a> Draft<'a> {
         let (before, known_codes) = (snapshot.pack_offset, snapshot.known_codes);
         let sealed = self.pack.seal(from, to)?;
         snapshot.note_savings(self.pack.savings);
+        let after = before + sealed.as_ref().map_or(0, |pack| pack.len() as u64);
+        snapshot.pack_offset = after;
         match sealed {
-            Some(pack) => {
-                snapshot.pack_offset += pack.len() as u64;
-                edits.packs.insert(from.into(), Some(pack));
-            }
-            None => snapshot.forget_packs_before(to),
+            Some(pack) => _ = edits.packs.insert(from.into(), Some(pack)),
+            // Earlier packs stay, so that their deletes needn't wait for a comparison of this size.
+            None => snapshot.pack_offset += snapshot.record_bytes,
         }
         edits.digests.insert(to.into(), Some(encode(&target.digest())));
-        let (after, milestone) = (snapshot.pack_offset, self.shared.tuning.milestone_bytes());
+        let milestone = self.shared.tuning.milestone_bytes();
         let is_milestone = begins_epoch || before / milestone < after / milestone;
         let is_shared = std::mem::replace(&mut snapshot.is_milestone, is_milestone);
         snapshot.recent_pack_bytes =

@@ -60,3 +60,64 @@ async fn a_region_takes_the_bits_that_hard_queries_need_once_it_has_doubled_and_
         }
     }
 }
+
+/// A tablet that `holds` some of 1,200 records misses a delete, the rest of them, and then so many more
+/// that all codes are made finer. It gives the last version with the old codes too.
+async fn behind_finer_codes(
+    tuning: PublishTuning,
+    holds: usize,
+) -> (World, Publisher, Tablet, u64) {
+    let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..tuning.clone() });
+    let (lenient, mut records) = (world.node(), with_weak_directions(&mut world, 2500));
+    let (later, mut tablet) = (records.split_off(1200), Tablet::new("ada"));
+    let few = records.split_off(holds);
+    world.log(records.into_iter().map(Change::Upsert));
+    world.publish(&lenient).await;
+    tablet.sync(&world, &lenient).await;
+    for changes in [vec![Change::Delete("0".into())], few.into_iter().map(Change::Upsert).collect()]
+    {
+        world.log(changes);
+        world.publish(&lenient).await;
+    }
+
+    world.tuning = tuning;
+    let (node, before) = (world.node(), world.head());
+    world.log(later.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    assert!(node.region(REGION).refresh().await.unwrap().codes.extra_bits > 0);
+    (world, node, tablet, before)
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_from_before_finer_codes_do_not_wait_for_the_whole_region() {
+    let (world, node, mut tablet, before) = behind_finer_codes(small(), 1150).await;
+    let region = node.region(REGION);
+    let record_bytes = region.refresh().await.unwrap().record_bytes;
+    let held = tablet.poll().holds.unwrap().version;
+    let backlogs = region.backlogs(&[held, before]).await.unwrap();
+    assert!(backlogs[0] >= record_bytes && backlogs[1] == record_bytes, "{backlogs:?}");
+
+    let Next::Step(step) = tablet.next(&world, &node).await else { panic!("no step") };
+    tablet.downloaded = 0;
+    assert!(tablet.take(&world, &node, &step).await);
+    assert!(tablet.replica.view().snapshot.get("0").is_none());
+    assert_eq!(step.target.version, before);
+    assert!((tablet.downloaded as u64) < record_bytes / 10, "{}", tablet.downloaded);
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+    assert_eq!(region.verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_from_before_finer_codes_are_skipped_if_they_are_long() {
+    let tuning = PublishTuning { step_bytes: 4 << 10, ..small() };
+    let (world, node, mut tablet, _) = behind_finer_codes(tuning, 100).await;
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_from_before_finer_codes_are_skipped_after_a_rollback() {
+    let (world, node, mut tablet, _) = behind_finer_codes(small(), 1150).await;
+    world.log([Change::Rollback(Undo::to(tablet.poll().holds.unwrap().version))]);
+    world.publish(&node).await;
+    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+}

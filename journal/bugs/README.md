@@ -24,6 +24,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [A snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
+- [After 128 opens and a move, an admin write ends an unsent capture](open-new-region-awaits-no-add.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
 - [Searches take seconds after a folder is put back](open-searches-read-the-log-after-a-folder-is-put-back.md)
@@ -37,7 +38,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
 - [The simulator's seeds that still fail](open-seeds.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
-- [An app that suddenly takes much memory is killed beside outlines](open-sudden-allocation-beside-outlines.md)
 - [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
@@ -157,6 +157,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An open waited for the index of captures, at a low priority](an-open-waited-for-a-rebuild.md)
 - [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
 - [`get` mixed the captures of two copies of a tablet](capture-replaced-by-another-copy.md)
+- [A sync of files succeeded while their folder was missing](absent-outbox-passed-for-empty.md)
 - [A damaged file was no longer wanted after a power loss](damaged-file-was-no-longer-wanted.md)
 - [Shared captures were evicted as if they were held](evicted-as-held.md)
 - [A deleted capture returned after a wipe and an old bundle](forgotten-delete-and-old-bundle.md)
@@ -249,6 +250,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An old bundle and a first download were taken for each other](old-bundle-and-a-first-download.md)
 - [One region's failure kept a sync from the others](one-region-starves-another.md)
 - [A download kept dropped outlines, and the tablet was killed](outlines-pinned-by-a-download.md)
+- [An app that suddenly took much memory was killed beside outlines](sudden-allocation-beside-outlines.md)
 - [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)

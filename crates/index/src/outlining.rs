@@ -72,7 +72,8 @@ pub(crate) fn next_step(
             false => Some(Step::Drop),
         };
     }
-    if rows < LEAST_ROWS || records.are_codes_in_memory() || store.is_loading() || !is_settled() {
+    let codes_fit = records.are_codes_in_memory() || store.awaits_codes();
+    if rows < LEAST_ROWS || codes_fit || store.is_loading() || !is_settled() {
         return None;
     }
     let bytes = |planes| (rows * Outlines::row_bytes(records.anchors().space(), planes)) as u64;

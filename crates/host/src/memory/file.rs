@@ -153,4 +153,8 @@ impl File for MemoryFile {
     }
 
     fn advise(&self, _range: Range<u64>, _advice: Advice) {}
+
+    fn uncached_bytes(&self, range: Range<u64>) -> u64 {
+        if self.disk.0.lock().is_uncached { range.end - range.start } else { 0 }
+    }
 }

@@ -63,6 +63,7 @@ struct State {
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
     cache_bytes: u64,
+    is_uncached: bool,
     is_read_only: bool,
     names_need_room: bool,
     most_names: usize,
@@ -159,6 +160,7 @@ impl MemoryDisk {
             locks: BTreeSet::new(),
             capacity: None,
             cache_bytes: u64::MAX,
+            is_uncached: false,
             is_read_only: false,
             names_need_room: false,
             most_names: usize::MAX,
@@ -208,6 +210,11 @@ impl MemoryDisk {
     /// Sets what [`Disk::cache_bytes`] says. Nothing is ever evicted.
     pub fn set_cache_bytes(&self, bytes: u64) {
         self.0.lock().cache_bytes = bytes;
+    }
+
+    /// Has every file say that none of it is in memory, as after a boot, or stops that.
+    pub fn set_uncached(&self, is_uncached: bool) {
+        self.0.lock().is_uncached = is_uncached;
     }
 
     /// Refuses every change and every sync, as ext4 does once it has met an error, or stops that.

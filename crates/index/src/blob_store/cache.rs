@@ -169,6 +169,14 @@ impl Plan {
         codes(&self.left_out) * CODES_LEFT_OUT_ONE_IN <= codes(&self.extents)
     }
 
+    /// Whether it has room for the codes, and more than a few of them are still `uncached`.
+    fn awaits_codes(&self, uncached: impl Fn(&Extent) -> u64) -> bool {
+        let codes = || self.extents.iter().filter(|extent| extent.rank == CODES_RANK);
+        self.holds_nearly_all_codes()
+            && codes().map(uncached).sum::<u64>() * CODES_LEFT_OUT_ONE_IN as u64
+                > codes().map(Extent::len).sum()
+    }
+
     /// The least valuable first, since what is touched first is evicted first.
     fn kept(&self) -> impl Iterator<Item = &Extent> {
         self.extents[..self.kept].iter().rev()
@@ -203,7 +211,9 @@ pub(super) struct Cache {
     pub is_outlined: bool,
     /// What other indexes needed more than this one does its codes, at the last review.
     pub ahead_of_codes: u64,
-    /// Tells searches whether the plan leaves many codes out.
+    /// Whether the codes were on the disk at open, and are yet to be warmed.
+    pub awaits_codes: bool,
+    /// Tells searches whether it does, or the plan leaves many codes out.
     pub are_codes_on_disk: Arc<AtomicBool>,
     /// And whether it leaves out leaves that have planes.
     pub are_planed_leaves_on_disk: Arc<AtomicBool>,
@@ -235,8 +245,9 @@ impl Cache {
         }
         self.plan.is_tight |= are_searches_paging || self.is_outlined;
         self.ahead_of_codes = ahead[CODES_RANK];
-        let are_codes_on_disk = self.is_outlined || !self.plan.holds_nearly_all_codes();
-        self.are_codes_on_disk.store(are_codes_on_disk, Relaxed);
+        if self.sizes.is_none() && is_large {
+            self.awaits_codes = self.plan.awaits_codes(|extent| extent.uncached_bytes(segments));
+        }
         let lacks_leaves = self.plan.left_out.iter().any(|extent| extent.rank == UNREACHED_RANK);
         self.are_planed_leaves_on_disk.store(lacks_leaves && !self.planed.is_empty(), Relaxed);
         self.is_untidy |= !self.plan.left_out.is_empty() && !are_searches_paging;
@@ -293,7 +304,14 @@ impl Cache {
         }
         self.sizes = Some(SEARCHED.into_iter().flat_map(|stream| segments.of(stream)).collect());
         self.cold = cold;
+        self.tell_of_codes();
         self.watch_leaves(segments);
+    }
+
+    fn tell_of_codes(&mut self) {
+        self.awaits_codes &= self.cold.first().is_some_and(Extent::is_hot);
+        let is_planned = !self.is_outlined && self.plan.holds_nearly_all_codes();
+        self.are_codes_on_disk.store(self.awaits_codes || !is_planned, Relaxed);
     }
 
     /// Has the kernel notice reads of the leaves, if memory is tight and they are kept. A fault
@@ -390,6 +408,9 @@ impl Cache {
         let Some(extent) = self.cold.pop_first() else { return };
         let advice = if extent.is_whole() { Advice::Hot } else { Advice::Warm };
         extent.advise(segments, extent.start, advice);
+        if self.awaits_codes {
+            self.tell_of_codes();
+        }
         if extent.rank == LEAVES_RANK {
             self.watch_leaves(segments);
         }

@@ -172,7 +172,12 @@ impl BlobStore {
         self.cache.is_starved()
     }
 
-    /// Keeps saying whether memory lacks room for more than a few of the codes.
+    /// Whether the codes will be in memory once [`BlobStore::warm`] has loaded them.
+    pub fn awaits_codes(&self) -> bool {
+        self.cache.awaits_codes
+    }
+
+    /// Keeps saying whether it does, or memory lacks room for more than a few of the codes.
     pub fn are_codes_on_disk(&self) -> Arc<AtomicBool> {
         self.cache.are_codes_on_disk.clone()
     }

@@ -56,7 +56,7 @@ impl Records {
         self.pages.prefetch_offsets(row);
     }
 
-    /// Whether memory has room for nearly all the codes, so that a search can score thousands.
+    /// Whether memory has nearly all the codes, so that a search can score thousands.
     pub fn are_codes_in_memory(&self) -> bool {
         !self.are_codes_on_disk.load(Relaxed)
     }
@@ -150,5 +150,42 @@ impl Records {
             self.note_damage();
         }
         record
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use cellsync_codec::{Metric, Space};
+    use cellsync_host::MemoryDisk;
+
+    use crate::{Index, Original};
+
+    #[test]
+    fn searches_do_not_score_thousands_of_codes_that_are_still_on_the_disk_after_a_boot() {
+        let (disk, space) = (MemoryDisk::new(1), Space::new(2, Metric::L2, 1).unwrap());
+        let open = || Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
+        let originals = Vec::from_iter((0..4000_u32).map(|number| {
+            let mut point = vec![0.0; space.width()];
+            space.project(&[number as f32, 1.0], &mut point).unwrap();
+            let (id, payload) = (number.to_string(), format!("\"{}\"", "p".repeat(3000)));
+            Original { id, payload, point, terms: Default::default() }
+        }));
+        let mut index = open();
+        let mut change = index.begin();
+        change.upsert_originals(&originals, &|_| None).unwrap();
+        change.commit(&[]).unwrap();
+        drop(index);
+        assert!(open().snapshot().records.can_score_thousands());
+
+        disk.set_uncached(true);
+        let mut index = open();
+        let records = index.snapshot().records;
+        assert!(!records.can_score_thousands());
+        while index.is_busy() {
+            index.maintain().unwrap();
+        }
+        assert!(records.can_score_thousands());
     }
 }

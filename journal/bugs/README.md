@@ -255,7 +255,9 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An app that suddenly took much memory was killed beside outlines](sudden-allocation-beside-outlines.md)
 - [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
+- [A filtered search after a cold start read tens of thousands of codes from the disk](filter-after-a-cold-start.md)
 - [Each step of a sync waited for versions that it would not get](polls-waited-for-the-head.md)
+- [Finer codes held up the deletes from before them](finer-codes-held-up-deletes.md)
 - [A first download's progress counted only whole batches](progress-counted-whole-batches.md)
 - [One region could use up every sync](regions-starved-in-a-sync.md)
 - [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)

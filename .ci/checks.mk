@@ -51,7 +51,7 @@ debug-build:
 
 tests: debug-build packages
 	$(begin)
-	cargo test --locked --workspace
+	cargo test --locked --workspace --no-fail-fast
 
 # The tests' build has made it. `cargo run -p` would build it again, with other features.
 simulator: debug-build

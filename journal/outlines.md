@@ -71,6 +71,7 @@ The first three times are those of the table above. A margin only moves the size
 
 A page that the kernel takes turns to zeros, perhaps in the middle of a read. But nothing writes to it again, so a byte that is not zero *after* the read vouches for the whole page. No outline is longer than a page, so a mark at each end is enough.
 A missing mark gives up its block of 32,768 rows, which are scored in full until upkeep derives it again. Only a search or a copy looks for a loss, so a tablet that nobody searches doesn't keep reading its codes.
+One that was searched [did, beside a process that kept the memory or streamed files](bugs/outlines-derived-again-and-again.md). So a block now waits until it is a minute old.
 
 Three things about the kernel had to be heeded. They come from how it is known to work, and none was seen to go wrong here.
 

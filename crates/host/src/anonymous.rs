@@ -3,13 +3,14 @@
 
 use std::ops::{Deref, DerefMut, Range};
 use std::sync::atomic::{Ordering::Acquire, fence};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 
-use crate::HUGE_PAGE_BYTES;
 use crate::disk::PAGE_BYTES;
+use crate::{HUGE_PAGE_BYTES, Instant};
 
 static OFFERED: Mutex<Vec<Weak<AnonymousMemory>>> = Mutex::new(Vec::new());
 
@@ -18,6 +19,7 @@ static OFFERED: Mutex<Vec<Weak<AnonymousMemory>>> = Mutex::new(Vec::new());
 pub struct AnonymousMemory {
     mapping: MmapMut,
     used: Range<usize>,
+    offered_at: OnceLock<Instant>,
 }
 
 impl AnonymousMemory {
@@ -31,7 +33,12 @@ impl AnonymousMemory {
         // much of its time. Only whole huge pages are asked for, so that none is half empty.
         #[cfg(target_os = "linux")]
         let _ = mapping.advise_range(memmap2::Advice::HugePage, start, bytes / huge * huge);
-        AnonymousMemory { mapping, used: start..start + bytes }
+        AnonymousMemory { mapping, used: start..start + bytes, offered_at: OnceLock::new() }
+    }
+
+    /// Whether the kernel was offered it less than so long ago.
+    pub fn was_offered_within(&self, time: Duration) -> bool {
+        self.offered_at.get().is_some_and(|at| at.elapsed() < time)
     }
 
     /// Whether all that has been read from a `range` of offered memory was as written. The range must be no
@@ -57,6 +64,7 @@ impl AnonymousMemory {
             page.free_lazily() && page.is_still_whole(0..1)
         });
         if *IS_LAZY && self.free_lazily() {
+            self.offered_at.get_or_init(Instant::now);
             let mut all = OFFERED.lock();
             all.retain(|memory| memory.strong_count() > 0);
             all.push(Arc::downgrade(self));

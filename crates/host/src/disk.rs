@@ -67,6 +67,10 @@ pub trait Disk: Debug + Send + Sync {
     fn cache_bytes(&self) -> u64 {
         u64::MAX
     }
+    /// How many bytes its heap takes beside those. A simulated disk doesn't see the real process.
+    fn heap_bytes(&self) -> u64 {
+        0
+    }
     /// Lets the system take the pages of some `memory` when it runs short, as it does those of files.
     /// Whoever reads it must then ask [`AnonymousMemory::is_still_whole`].
     fn offer_memory(&self, _memory: &Arc<AnonymousMemory>) {}

@@ -57,6 +57,10 @@ impl Disk for ReadOnly {
         self.0.cache_bytes()
     }
 
+    fn heap_bytes(&self) -> u64 {
+        self.0.heap_bytes()
+    }
+
     fn offer_memory(&self, memory: &Arc<crate::AnonymousMemory>) {
         self.0.offer_memory(memory);
     }

@@ -1,6 +1,6 @@
 //! When an index has [`Outlines`]: while its codes don't fit in memory, and those do.
 
-use cellsync_host::{Disk, heap_bytes};
+use cellsync_host::Disk;
 
 use crate::blob_store::BlobStore;
 use crate::records::{Outlines, Records};
@@ -62,7 +62,7 @@ pub(crate) fn next_step(
 ) -> Option<Step> {
     let memory = || Memory {
         cache: disk.cache_bytes(),
-        heap: heap_bytes().unwrap_or(0),
+        heap: disk.heap_bytes(),
         wanted: store.bytes_up_to_codes() + store.payload_bytes(),
     };
     let (outlines, rows) = (&records.outlines, records.count());

@@ -163,6 +163,10 @@ impl Disk for DeviceDisk {
         self.disk.cache_bytes()
     }
 
+    fn heap_bytes(&self) -> u64 {
+        self.disk.heap_bytes()
+    }
+
     fn offer_memory(&self, memory: &Arc<cellsync_host::AnonymousMemory>) {
         self.disk.offer_memory(memory);
     }

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use cellsync_codec::{Key, Metric, Space};
 use cellsync_host::{AnonymousMemory, Disk, MemoryDisk, RealDisk, release};
@@ -203,6 +204,7 @@ fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hi
     let mut index = Index::open(Arc::new(RealDisk), folder.path(), space).unwrap();
     add(&mut index, &points, 0..points.len());
     settle(&mut index);
+    let start = Instant::now();
     index.outline(Step::Begin(4));
     let snapshot = index.snapshot();
     let rows = 0..snapshot.records.end();
@@ -215,6 +217,9 @@ fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hi
     });
     assert!(!can_take || !has_whole_outlines(&index));
     assert!(!snapshot.is_damaged());
+    // Upkeep waits a minute before it tries again.
+    let is_due = snapshot.records.outlines.lag(snapshot.records.end());
+    assert!(!is_due || start.elapsed().as_secs() >= 60);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use cellsync_codec::{Outliner, Space};
 use cellsync_host::{AnonymousMemory, Disk, fetch_all, touch_offered_memory};
@@ -25,6 +26,10 @@ const BLOCK_ROWS: Row = 32 * STRIPE_ROWS;
 
 /// Searches read the codes of the newest rows, until those are so many.
 const LAGGING_ROWS: Row = 128;
+
+/// A block is derived again no sooner than this. While some process streams files, the kernel takes blocks
+/// as fast as they come, and each search would have upkeep read all the codes.
+const LEAST_AGE: Duration = Duration::from_secs(60);
 
 const MARK: u8 = 1;
 
@@ -100,7 +105,9 @@ impl Outlines {
     }
 
     fn first_lacking(&self) -> Row {
-        let lost = self.blocks.iter().position(|block| block.is_lost.load(Relaxed));
+        let lost = self.blocks.iter().position(|block| {
+            block.is_lost.load(Relaxed) && !block.memory.was_offered_within(LEAST_AGE)
+        });
         lost.map_or(self.end, |number| number as Row * BLOCK_ROWS)
     }
 
@@ -189,7 +196,10 @@ impl Records {
             return self.note_damage();
         }
         store.evict(&ids);
-        disk.offer_memory(&block.memory);
+        // A copy of a lost block must not have to wait anew, or new rows could put it off for ever.
+        if !block.is_lost.load(Relaxed) {
+            disk.offer_memory(&block.memory);
+        }
         let blocks = Arc::make_mut(&mut self.outlines.blocks);
         match blocks.get_mut(number as usize) {
             Some(former) => *former = block.into(),

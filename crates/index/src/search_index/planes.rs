@@ -26,7 +26,7 @@ const SPARED_BYTES: u64 = 160 << 20;
 fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
     let [bytes, step] = [rows, rows.min(STEP_ROWS)].map(|rows| heap_bytes(width, rows) as u64);
     let (cache, outlines) = (disk.cache_bytes(), Outlines::process_bytes());
-    let heap = cellsync_host::heap_bytes().unwrap_or(0).saturating_sub(outlines);
+    let heap = disk.heap_bytes().saturating_sub(outlines);
     cache.saturating_add(outlines) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
         && cache >= step + SPARED_BYTES / 2
 }

@@ -167,6 +167,11 @@ pub fn heap_bytes() -> Option<u64> {
     kilobytes("/proc/self/status", "RssAnon:")
 }
 
+const GROUPS: &str = "/sys/fs/cgroup";
+
+/// A control group of version 1 that has no limit gives more than this.
+const NO_LIMIT: u64 = 1 << 62;
+
 /// How much this process can keep in the page cache, within the machine and its control groups.
 pub fn cache_bytes() -> Option<u64> {
     let heap = heap_bytes()?;
@@ -174,23 +179,63 @@ pub fn cache_bytes() -> Option<u64> {
     // The kernel counts offered memory as available, but files would push it out.
     let available = available.saturating_sub(crate::anonymous::offered_bytes());
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limits = groups.lines().filter_map(group_limit);
-    Some(limits.map(|limit| limit.saturating_sub(heap)).fold(available, u64::min))
+    let rooms = groups.lines().filter_map(|line| group_room(Path::new(GROUPS), line, heap));
+    Some(rooms.fold(available, u64::min))
 }
 
-/// The lowest memory limit on or above the group that a line of `/proc/self/cgroup` names.
-fn group_limit(line: &str) -> Option<u64> {
-    let (root, file, group) = match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => ("/sys/fs/cgroup", "memory.max", group),
-        ("memory", group) => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+/// The least that heaps leave of a memory limit, on or above the group that a line of `/proc/self/cgroup` names.
+/// Other processes' count too. A group's total lags, so it is taken to be at least this one's `heap`.
+fn group_room(root: &Path, line: &str, heap: u64) -> Option<u64> {
+    let (root, file, label, group) = match line.split_once(':')?.1.split_once(":/")? {
+        ("", group) => (root.into(), "memory.max", "anon ", group),
+        ("memory", group) => (root.join("memory"), "memory.limit_in_bytes", "total_rss ", group),
         _ => return None,
     };
-    let limit = |group| fs::read_to_string(Path::new(root).join(group).join(file)).ok();
-    Path::new(group).ancestors().filter_map(|group| limit(group)?.trim().parse().ok()).min()
+    let room = |group: &Path| {
+        let folder = root.join(group);
+        let limit = number(folder.join(file), "").filter(|&limit| limit < NO_LIMIT)?;
+        let heaps = number(folder.join("memory.stat"), label).unwrap_or(0);
+        Some(limit.saturating_sub(heaps.max(heap)))
+    };
+    Path::new(group).ancestors().filter_map(room).min()
 }
 
 fn kilobytes(path: &str, label: &str) -> Option<u64> {
+    Some(number(path, label)? << 10)
+}
+
+/// The number after the first `label` that starts a line of a file.
+fn number(path: impl AsRef<Path>, label: &str) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
-    Some(rest.trim_end_matches("kB").trim().parse::<u64>().ok()? << 10)
+    rest.trim_end_matches("kB").trim().parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_s_room_is_its_tightest_limit_less_the_heaps_of_all_its_processes() {
+        let kinds = [
+            ("0::/", "", "memory.max", "anon", "max"),
+            ("4:memory:/", "memory", "memory.limit_in_bytes", "total_rss", "9223372036854710272"),
+        ];
+        for (line, folder, file, label, none) in kinds {
+            let root = tempfile::tempdir().unwrap();
+            for (group, limit, heaps) in [("", none, 5000), ("a", "1000", 900), ("a/b", "800", 300)]
+            {
+                let group = root.path().join(folder).join(group);
+                fs::create_dir_all(&group).unwrap();
+                fs::write(group.join(file), format!("{limit}\n")).unwrap();
+                let stat = format!("{label}_huge 7\n{label} {heaps}\n");
+                fs::write(group.join("memory.stat"), stat).unwrap();
+            }
+            let room = |group, heap| group_room(root.path(), &format!("{line}{group}"), heap);
+            assert_eq!(
+                [room("a/b", 300), room("a/b", 750), room("", 300)],
+                [Some(100), Some(50), None]
+            );
+        }
+    }
 }

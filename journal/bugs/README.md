@@ -253,6 +253,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [One region's failure kept a sync from the others](one-region-starves-another.md)
 - [A download kept dropped outlines, and the tablet was killed](outlines-pinned-by-a-download.md)
 - [An app that suddenly took much memory was killed beside outlines](sudden-allocation-beside-outlines.md)
+- [Upkeep derived lost outlines again and again](outlines-derived-again-and-again.md)
 - [Patching every payload sent a tablet its whole region](patches-resent-the-region.md)
 - [Planes were doubled in a download](planes-doubled-in-a-download.md)
 - [A filtered search after a cold start read tens of thousands of codes from the disk](filter-after-a-cold-start.md)

@@ -5,7 +5,7 @@
 Two overloaded nodes confirmed less than one, and stood aside in turn. A node refused polls before uploads, so deletes waited behind bulk.
 Five rules judged load, each by its own sign: the shedder's two urgencies, the halving budget, the detection of a full link, and standing aside.
 
-[Later work](the-start-of-a-shift-change.md) has changed how seats return, and the queue of handshakes no longer costs any.
+[Later work](the-start-of-a-shift-change.md) has changed how seats return, and the queue of handshakes no longer costs any. A node now also [waits out the loss of a peer](where-the-fleets-time-goes.md#the-fixes-each-alone) before its first cut.
 
 ## Design
 

@@ -19,6 +19,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 [The known issues](../../docs/known-issues.md) list these as a user meets them.
 
 - [Open bugs](open-bugs.md)
+- [A store that hangs costs each tablet a handshake every few seconds](open-hanging-store-costs-handshakes.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)

@@ -17,6 +17,7 @@ class Link:
         self.lost_replies = 0.0
         self.carried = [0, 0]
         self.cuts = 0
+        self.connections = 0
         self._port = port
         self._free_at = [0.0, 0.0]
         self._random = random.Random(seed)
@@ -28,6 +29,7 @@ class Link:
     def _accept(self) -> None:
         while True:
             near, _ = self._listener.accept()
+            self.connections += 1
             threading.Thread(target=self._carry, args=(near,), daemon=True).start()
 
     def _carry(self, near: socket.socket) -> None:

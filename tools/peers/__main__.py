@@ -11,7 +11,7 @@ from pathlib import Path
 
 from . import report
 from .cache import folder_of
-from .datasets import SIZES, Dataset
+from .datasets import QUERIES, SIZES, Dataset
 from .engines import peers
 from .measure import Bench, compare, in_new_process
 from .tablet import Cellsync
@@ -24,6 +24,7 @@ def main() -> None:
     add("--sets", nargs="+", choices=SIZES, default=list(SIZES))
     add("--peers", nargs="+", choices=known, default=list(known))
     add("--kinds", nargs="+", help="such as held-out, typed-mix or word (default: all of a set's)")
+    add("--queries", type=int, default=QUERIES, help="the most of each kind")
     add("--data", type=Path, default=Path("data"), help="the real sets' folder")
     add("--cache", type=Path, default=Path("data/peers"), help="for built indexes; needs 35 GB")
     add("--binary", type=Path, default=Path("target/release/cellsync"))
@@ -35,7 +36,7 @@ def main() -> None:
     add("--threads", type=int, default=min(8, len(cores)), help="for building and tuning")
     args = parser.parse_args()
 
-    datasets = [Dataset(name, args.data, args.cache) for name in args.sets]
+    datasets = [Dataset(name, args.data, args.cache, args.queries) for name in args.sets]
     for dataset in datasets:
         if dataset.source and not (dataset.source / "DONE").exists():
             parser.error(f"{dataset.name} needs {dataset.source}, from tools.embeddings")

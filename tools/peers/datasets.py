@@ -37,6 +37,7 @@ class Dataset:
     name: str
     data: Path
     cache: Path
+    most_queries: int = QUERIES
 
     @property
     def size(self) -> int:
@@ -63,11 +64,14 @@ class Dataset:
         return list(dict.fromkeys([HELD_OUT, *mix, *stored]))
 
     def queries(self, kind: str) -> Floats:
+        return self._all_queries(kind)[: self.most_queries]
+
+    def _all_queries(self, kind: str) -> Floats:
         if kind == HELD_OUT or self.source is None:
             return np.array(self._vectors("queries", QUERIES))
         if kind != TYPED_MIX:
             return np.asarray(np.load(self.source / "kinds" / f"{kind}.npy"))
-        in_turn = np.stack([self.queries(part) for part in typed.KINDS], axis=1)
+        in_turn = np.stack([self._all_queries(part) for part in typed.KINDS], axis=1)
         return in_turn.reshape(-1, DIM)[:QUERIES]
 
     def _vectors(self, part: str, count: int) -> Floats:

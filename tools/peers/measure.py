@@ -18,6 +18,7 @@ import numpy as np
 from .cache import build_seconds, folder_of, log
 from .datasets import HELD_OUT, Dataset, Floats, K, recall
 from .engines import Engine, Peer, Setting
+from .tablet import Cellsync
 
 Result = TypeVar("Result")
 
@@ -184,12 +185,13 @@ def time_kind(ours: Engine, rivals: list[Peer], bench: Bench, kind: str) -> list
     return [point for _, _, point in runs]
 
 
-def compare(ours: Engine, rivals: list[Peer], bench: Bench, kinds: list[str]) -> dict[str, Any]:
+def compare(ours: Cellsync, rivals: list[Peer], bench: Bench, kinds: list[str]) -> dict[str, Any]:
     """Every engine's costs, and its timings on each kind of query."""
     costs = {engine.name: costs_of(engine, bench) for engine in [ours, *rivals]}
     # cellsync starts helpers for the cores that it finds, so it must never find more than one.
     with pinned(bench.core):
         ours.open(folder_of(ours, bench.dataset))
+        ours.settle()
     for peer in rivals:
         peer.open(folder_of(peer, bench.dataset))
     return {"costs": costs, "kinds": {kind: time_kind(ours, rivals, bench, kind) for kind in kinds}}

@@ -58,8 +58,12 @@ class Cellsync(Engine):
         """Seed a tablet from the bundle, and wait until its upkeep has finished."""
         self.open(folder, seed=folder.with_name(BUNDLE))
         with self.device:
-            while self.device.status().busy:
-                time.sleep(0.05)
+            self.settle()
+
+    def settle(self) -> None:
+        """Wait for upkeep, which gets no time on a core that searches keep busy."""
+        while self.device.status().busy:
+            time.sleep(0.05)
 
     def open(self, folder: Path, seed: Path | None = None) -> None:
         import cellsync

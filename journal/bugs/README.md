@@ -20,15 +20,13 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [Open bugs](open-bugs.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
-- [A backup lacks the copies of floors](open-backup-lacks-copies-of-floors.md)
-- [After over 128 opens with unsent captures, a tablet's delete can wait for a seat](open-delete-waits-for-a-seat.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
 - [A snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
-- [A lost tablet that syncs just after its replacement can win](open-lost-tablet-syncs-just-after-its-replacement.md)
+- [Searches take seconds after a folder is put back](open-searches-read-the-log-after-a-folder-is-put-back.md)
 - [Codes from before 0.4.0 lose recall behind a hundred hidden hits](open-old-codes-behind-hidden-hits.md)
 - [Resends undo the writes of a rebooted snapshot from before the nodes' upgrade](open-old-nodes-rebooted-snapshot.md)
 - [Python aborts at its exit inside a finalizer](open-python-aborts-at-exit-in-a-finalizer.md)
@@ -48,6 +46,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Ordering writes under wrong clocks
 
+- [A lost tablet won if it synced just after its replacement](lost-tablet-syncs-just-after-its-replacement.md)
 - [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
 - [An admin write ended captures that waited behind another region's](admin-write-and-another-regions-adds.md)
 - [An admin write ended captures that the cloud had never seen](admin-write-over-a-backlog.md)
@@ -283,6 +282,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [A brief cut between nodes kept deletes from idle tablets](brief-cut-delayed-deletes.md)
 - [A busy region's tablet stopped expecting zeros after one loss](busy-region-stopped-expecting-zeros.md)
+- [A second silently lost node kept a delete from idle tablets for 54 s](second-lost-node-went-unseen.md)
 - [A balancer with no nodes drew a handshake a second from each tablet](dropped-handshakes-never-backed-off.md)
 - [A gateway's refusal was taken for the cloud's](gateway-refusal-taken-for-the-clouds.md)
 - [A held poll missed a delete, on a writer that one node passed over](hold-on-a-writer-that-is-passed-over.md)
@@ -565,6 +565,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A node once stopped publishing an import](publication-that-stopped.md)
 - [A read got 500 for a blob that the node was about to make again](read-of-a-mendable-blob.md)
 - [A repair brought erased records back in silence](repair-brought-back-erased-records.md)
+- [A backup lacked the copies of floors](backup-lacked-copies-of-floors.md)
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
 - [Seconds of false 404s had sound blobs given up](sound-blobs-given-up-after-404s.md)
 
@@ -667,6 +668,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Buckets, folders and caches
 
+- [A node failed to start on Ceph, as its probe's delete lost to a copy of its write](probes-delete-loses-to-its-own-write.md)
 - [A bucket's URL with one slash became a local folder](bucket-url-became-a-folder.md)
 - [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
 - [A cleaned cache kept a node from restarting](cleaned-cache-stopped-a-restart.md)
@@ -757,6 +759,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Overload, health and failover of nodes
 
+- [A tablet's own delete waited for a seat](delete-waits-for-a-seat.md)
 - [A node that was far behind a log never caught up](catching-up-was-dropped.md)
 - [Checks of health misjudged an import's parts](checks-of-health-misjudged-uploads.md)
 - [A writer that lost its races gained more rivals](contention-drew-more-writers.md)
@@ -868,6 +871,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Commands and the HTTP API
 
+- [Errors and reports that hid their cause or their remedy](messages-that-misled.md)
 - [Calls that take no body ignored one](bodies-ignored.md)
 - [An import started again while buffers held its body](buffers-hid-a-moving-body.md)
 - [The changelog omitted breaks of strict clients](changelog-omitted-breaks.md)

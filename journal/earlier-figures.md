@@ -1,6 +1,6 @@
 # Figures of earlier code
 
-These left [the benchmarks](../docs/benchmarks.md) with release 0.3.0, because they were replaced or not taken again. They are of commit c35b7ec or of release 0.2.0, unless they say otherwise.
+These left [the benchmarks](../docs/benchmarks.md) because they were replaced or not taken again. [The last section](#release-030) has release 0.3.0's. The others are of commit c35b7ec or of release 0.2.0, unless they say otherwise.
 "Now" and "today" mean the time of each run. A small VM had 8 cores of an AMD EPYC, and the large one 32.
 
 ## The main job
@@ -147,3 +147,131 @@ These have not been taken again.
 | The codec, at 384 dimensions | `cargo bench -p cellsync-codec` on a Xeon | Projecting took 0.5 µs, encoding 21 µs, decoding 155 ns and scoring 45 ns. |
 
 ![The share of 1,000 tablets that had caught up and drained, by link-up time](../docs/convergence.svg)
+
+## Release 0.3.0
+
+These were taken at various points of its development, with its stop rule and its smaller codes. Each is from one run, unless it says otherwise.
+
+### Recall on any data
+
+These are [trials](../docs/recall.md) through a node and a tablet, by `trials recall --real data/photos --queries 500` on the large VM. Most sets have 200,000 generated records.
+Each figure is the lower of those before and after upkeep.
+
+| Data | Recall@10 |
+| --- | ---: |
+| 100,000 real photos | 0.995 or more |
+| Random directions among topics | 0.972 |
+| No structure | 0.979 |
+| Every other set | 0.982 or more |
+
+#### Under strain
+
+`trials strain --vectors 700000 --queries 1000` is a third of a full tablet. The large VM was busy, so each p99 is a ratio to that of a fresh tablet, timed in turn.
+
+| Case | Recall@10 | p99 at once | After upkeep |
+| --- | ---: | ---: | ---: |
+| A hot cell | 0.996 | 1.3 | 1.0 |
+| Held captures | 0.995 | 1.6 | 1.1 |
+| Half deleted at random | 0.995 | 2.1 | 1.1 |
+| Half deleted by topic | 0.993 | 1.6 | 1.2 |
+
+An insert costs 342 bytes of download, and a delete 9. A retrain costs 0.24 MB, 0.08 processor seconds and 1.6 MB of writes.
+
+### Each interface
+
+`python tools/time_calls.py BASE.npy QUERIES.npy` ran on four cores of a busy Xeon VM, with 10,000 texts and held-out queries back to back. These are p50 / p99.
+
+| Call | Rust | Python | HTTP |
+| --- | ---: | ---: | ---: |
+| A search, µs | 208 / 344 | 223 / 367 | 541 / 1,484 |
+| An add, ms | | 0.46 / 1.3 | 2.2 / 9.8 |
+| A delete, ms | | 0.77 / 2.5 | 3.0 / 9.4 |
+| 1,000 adds in one call, ms | | 98 / 182 | 210 / 282 |
+| 1,000 deletes in one call, ms | | 7.3 / 18 | 9.9 / 33 |
+
+A large add is indexed at a low priority, so 1,000 records can take over a second while other programs keep every core busy.
+From Python, a first download and its upkeep took 0.75 s for those texts, and 93 s for 2M on six cores.
+`tools/alternatives.py` compares [other products](../docs/alternatives.md). [Its last results](#each-interface) are of an earlier release.
+
+### The cloud
+
+The main job's region of 2M vectors is imported in 22 to 24 s on the idle large VM.
+
+#### Bulk work
+
+These ran on eight cores of a busy Xeon VM, with one node and a folder in memory as the store. The first two rows are from `cellsync fleet corpus --dir D`, and then `backup` and `verify` of `D/store`.
+**600M vectors have not been run.** The last row is the second times 300, and leaves out a real store's delays.
+
+| Corpus | Import | A change is published, p99 | Retrain | Backup | `verify` | Store | A node's heap |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 10M vectors, by `--regions 5 --dim 8 --churn-s 20` | 105 s | 322 ms | 43 s | 12 s | 34 s | 9.4 GB | 1.7 GB |
+| 2M of 384 dimensions | 48 s | 45 ms | 17 s | 6 s | 13 s | 5.9 GB | 2.0 GB |
+| 600M of 384 dimensions, extrapolated | 4 hours | | 85 minutes | 30 minutes | 65 minutes | 1.8 TB | |
+
+With `--vectors 1000 --churn-s 1 --upserts 1500000`, the upserts took 613 s, and a read beside them waited 15 s at most. The node read 2.5 GB from the store, and wrote 8.2 GB.
+
+#### The ordinary day
+
+These are single runs on the large VM while it was busy with other work. All but the first and the last used [a bucket's delays](../docs/fleet.md#a-store-with-a-buckets-delays). Each link gives the method.
+
+| What | Result | Target |
+| --- | --- | --- |
+| [Objects for online tablets' captures](upload-rounds.md) | About 22 a second, extrapolated from 4 regions to 300. An add is confirmed within 22 s. | 50 a second |
+| [`verify`, `backup` and `restore`](updating-a-backup.md#times) of 300 small regions | 10, 15 and 30 s | 30 s each |
+| An update of that backup | 24 s, and then 3,100 objects a second. Bulk is copied at 410 MB a second. Extrapolated, a day of the fleet takes over 40 minutes, plus its listings. | An hour |
+| [The manual's promotion job](the-promotion-job.md), on one region with 2M captures | 9,900 captures a second | 10,000: **missed** |
+| Promoting ten old ids there | 0.55 to 0.65 s, and 0.9 s on a node that has just started | 0.5 s: **missed** |
+
+### A tablet's sync
+
+`cargo test -p cellsync-field an_unchanged_region -- --nocapture` runs a real device and node on a virtual clock, at 200 kbps with a round trip of 200 ms. An online tablet whose region is
+unchanged takes 1.6 MB a day with TLS, TCP and IP headers, and a delete arrives in 0.35 s.
+
+`cargo test -p cellsync-sync --test lost_node -- --nocapture` loses a node under 2,000 uploading tablets, on a virtual clock and on links that have cuts of their own.
+It holds each stall under 5 s. On other seeds, 5 of 10,000 tablets with every URL passed that by up to 0.14 s.
+
+| Tablets have | Their stall, p99 | Worst |
+| --- | ---: | ---: |
+| every node's URL | 4.4 s | 4.9 s |
+| a balancer's | 4.3 s | 4.8 s |
+
+### Filters
+
+`cargo bench -p cellsync-index --bench filters -- DIR --repeats 60` finds the matches among 2M payloads of about 200 bytes. These are medians on four cores of a busy Xeon VM, without the search that follows.
+
+| Filter | Milliseconds |
+| --- | ---: |
+| One value or one tag | 0.20 to 0.42 |
+| A prefix, or a range of numbers or dates | 0.22 to 0.36 |
+| Within 2, 20 or 100 km | 0.25, 0.29, 0.49 |
+| Five conditions | 0.50 |
+| Any of 1,000 values | 1.2 |
+
+### Words
+
+```sh
+python -m tools.words data/text/base.txt data/words
+cargo bench -p cellsync-index --bench words -- data/words
+```
+
+These search 2M payloads with a real sentence each, with no vector, on an overloaded Xeon VM. cellsync had four cores, and its times are the median of three runs, with the worst p99 in brackets.
+SQLite's FTS5 ran once, on one thread at a low priority, which inflates its times. *Found* is how often the record that a query was made from is in the top ten.
+
+| `text` | p50 / p99, ms | Found | FTS5's p50, ms | Found |
+| --- | ---: | ---: | ---: | ---: |
+| An asset code | 0.07 / 0.09 (0.44) | 1.00 | 0.07 | 1.00 |
+| … with a typo | 1.8 / 2.7 (6.2) | 0.94 | 0.04 | 0.00 |
+| … with two words | 0.66 / 1.1 (3.2) | 1.00 | 520 | 1.00 |
+| A part number | 1.1 / 1.2 (2.7) | 1.00 | 660 | 1.00 |
+| One word | 0.63 / 1.1 (1.2) | 0.04 | 72 | 0.04 |
+| Three words | 0.73 / 1.3 (2.8) | 0.53 | 1,100 | 0.48 |
+| Six words | 1.2 / 2.3 (5.2) | 0.94 | 2,300 | 0.93 |
+| A whole sentence | 1.9 / 3.8 (6.3) | 0.99 | 4,800 | 0.99 |
+
+The target is a p99 of 3 ms. A whole sentence **misses** it in two runs of the three, and three other kinds in one.
+A `match` of up to six words has a p99 of at most 1.6 ms, and one of a whole sentence 13 to 18 ms. The word index takes 110 MB.
+
+### A thousand small tablets
+
+`cellsync fleet --tablets 1000 --regions 20 --nodes 3 --vectors 2000 --captures 200 --changes 300 --mode mixed --mixed-epochs --cores 1 --memory-mb 0 --idle-s 0 --searches-per-s 1 --adds-per-s 0.05 --crashes 100`
+ran on an overloaded large VM, with its files in memory. Every promise held, at a recall of 0.990. 99% had drained in 44 s, and had caught up in 287 s with up to 6.2 MB that their regions shared.

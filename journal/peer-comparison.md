@@ -36,3 +36,17 @@ It missed by far: typed queries took 3.3 times as long as SymphonyQG's at 0.97. 
 
 The others were each run on a busier day. At 0.97, the typed mix's p50 was 2.5 ms for ScaNN, 3.2 for Faiss HNSW and 22 for Faiss IVF-RaBitQ. USearch and Faiss
 IVF-PQ have not been run at this size.
+
+## Release 0.5.0
+
+[The benchmarks](../docs/benchmarks.md#beside-the-peers) have the table. Its library was built from f999db15, and the Xeon VM had a load of 100 to 170.
+
+**"At equal recall" now flatters cellsync.** Its recall rose to 0.995, which no peer with 8-bit values reaches. SymphonyQG takes twelve times as long for 0.991 as for 0.97, so the table gives both.
+cellsync itself takes about twice as long as at c35b7ec, whose recall was 0.978 and rested on a guess.
+
+**Two runs were thrown away.** The first gave cellsync 7.8 ms, and a profile showed that the Python library was an unoptimised build.
+The second had one round of 10.9 ms, at a slightly higher recall. Planes are derived by upkeep after each open, and upkeep gets little time on one core that searches keep busy, so that round was probably plain scans. The tool now waits for upkeep.
+
+ScaNN was timed by the tool's functions in a run of its own, in which cellsync's typed p50 was 2.2 ms. Its highest recall on typed queries was 0.991, with all of its leaves, and timing that was stopped after three minutes.
+It took 2.5 ms at 0.97 in the last comparison and 9.9 now, which is not explained. USearch's build was stopped after ten minutes.
+On four cores SymphonyQG took 307 s to build, Faiss HNSW 548 and ScaNN 557. cellsync took 11 s from its bundle.

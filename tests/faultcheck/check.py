@@ -10,6 +10,7 @@ from common import CLASSES, FIELDS, FILTERS, SPAN, query, vectors
 from model import INF, MATCHES, Model, Steps, named, read, values
 
 HANG_S, LOCAL_S, STALL_S, STARVED_S, ROUND_S = 60, 5, 5, 30, 30
+LEAST_RESTORED_VERSION = 1 << 24  # a restore lifts versions by at least this
 CAPTURE_BYTES = 1500  # on the wire
 LOSSES = ("kill", "pause", "cut_off")  # the faults that lose a node
 MATCH_RULES = [n for n, rule in enumerate(FILTERS) if "'match'" in str(rule)]
@@ -1392,6 +1393,13 @@ class Checker(Model):
                 self.hold("drop_first drops first", not call["dropped"], call)
         for call in (call for call in self.of["status"] if "bundle" in call):
             bundle = call["bundle"]
+            own = call.get("versions", {}).get(bundle["region"], 0)
+            # Offline, a tablet can't tell a restore from a drill, so it must keep its version.
+            if 0 < own < LEAST_RESTORED_VERSION <= bundle["low"]:
+                is_refused = "another history" in (call["last_error"] or "")
+                is_whole = call["complete"] or not call["is_due"]
+                self.hold("a bundle seeds", is_refused and is_whole, call, "it follows a restore")
+                continue
             has_it = not call["is_due"] or (
                 call.get("complete") and call["versions"][bundle["region"]] >= bundle["low"]
             )

@@ -20,6 +20,12 @@ ON_TABLET = {*range(120), *range(2000, 2030), *CONFIRMED, *PENDING} - {3000, 300
 IN_CLOUD = {*range(10, 120), *range(1100, 1120), *range(2000, 2030), *range(2100, 2200)}
 IN_CLOUD |= {*range(2500, 2505), 3001}
 SYNCED = (ON_TABLET | IN_CLOUD) - {*range(10), 3002}
+CAPTURED_TWICE = ("reviewed", "tablet/3001")  # once by the tablet, and once by its replacement
+
+
+def number_of(record):
+    """The number in its payload, or its id if it has none."""
+    return (record.get("payload") or {}).get("n", record["id"])
 
 
 class Opening:
@@ -49,7 +55,7 @@ class Opening:
         records = tablet.call("POST", "/v1/list", {"limit": 10_000})["records"]
         status = tablet.status()
         self.hold("the count", (status["count"], status["damage"]), (len(records), []))
-        return {record["payload"]["n"] for record in records}
+        return set(map(number_of, records))
 
     def exported(self, node):
         """Each region's records, which the tablets of that region must have too."""
@@ -58,7 +64,7 @@ class Opening:
             name, path = region["name"], self.rig.dir / "export.jsonl"
             self.rig.cli("export", "--region", name, path)
             rows = map(json.loads, path.read_text().splitlines())
-            found[name] = {row["payload"]["n"] for row in rows}
+            found[name] = set(map(number_of, rows))
         return found
 
     def serve(self, store):
@@ -77,7 +83,9 @@ class Opening:
             self.hold("the sync", tablet.sync(120)["pending"], 0)
             after, regions = self.numbers(tablet), self.exported(node)
             fed = [id_ for region in regions for id_, _ in node.feed(region)]
-            self.hold("pending captures", {fed.count(r["id"]) for r in pending} - {1}, set())
+            counts = {record["id"]: fed.count(record["id"]) for record in pending}
+            due = {id_: 1 + ((self.frozen.name, id_) == CAPTURED_TWICE) for id_ in counts}
+            self.hold("pending captures", counts, due)
             missing = set().union(*(regions[r] for r in tablet.status()["versions"])) - after
             self.hold("the cloud's records", missing, set())
             if is_main:

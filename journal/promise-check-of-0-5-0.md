@@ -73,7 +73,27 @@ A check in `code` is one of `check.py`, unless a play is named. "Not in the reco
 | P215 | At five times what a slow store takes, 80% as much is confirmed. | P242 replaces it. |
 | P216 | A node that is short of processor time stands aside. | It gives fewer seats. One that gets no work done still stands aside. |
 
-## The runs
+## On the final code
+
+These ran once each on cd3ef58a, with seed 9701. No source of the product has changed since. `local.py` and `upgrade.py` had the machine nearly alone, beside one full tablet's shift change. The others ran beside the simulator.
+
+| Run | Verdict |
+| --- | --- |
+| `upgrade.py`, `files.py`, `seeding.py`, `read_only.py`, `lives.py`, `storm.py`, `months.py` twice, `limits.py`, `restores.py` | Held |
+| `local.py` | **Failed one check, which was wrong.** A tablet refused a bundle from after a restore that it had not seen, as 0.4.0 does and promised. The same record passes the mended check. |
+| Its stalls | Held. The longest for a lost node was 2.8 s, so the earlier failures were most likely the busy machine's. |
+| `earlier.py` | Held for all six builds, once it was mended for 0.5.0's folders. They have records with no payload, and an id that two folders captured. |
+| `lives_more.py` | **Failed, and was not run again.** In one life the earlier of two folders' writes won. Three more ended early, as the checker couldn't unmount a disk. |
+| `damage.py` | Not run on this commit |
+| `cellsync fleet`, the README's main job | Held. The tablet caught up in 106 s and drained in 857 s, with a p99 of 2.9 ms at a recall of 0.995, on a busy machine. |
+
+**The life that failed is the [known issue](../docs/known-issues.md#a-tablets-writes) of wrong clocks.** A folder was put back, and wrote two ids 0.4 and 0.5 s after the folder that it replaced. Its clock and the cloud's were 60 days apart.
+Both of its adds lost, and both conflicts were listed, as the promise says. `order.py` demands more, and is unchanged.
+[The wider tolerance](bugs/lost-tablet-syncs-just-after-its-replacement.md) for writes within 2 s may have decided it. That was not traced.
+
+A second reader confirmed the refusal of the bundle, and found a gap in its check. It reads the tablet's version after the open, so it would miss a tablet that wrongly took such a bundle. The old check would have too.
+
+## The earlier runs
 
 They are of commit f999db15, on a machine of 32 cores that was compiling, at a load of 100 to 340. **None found a lost or doubled capture, a lost file, a returned delete or a wrong answer.**
 `local.py` and two runs of `upgrade.py` had a higher priority than the compilers. No run was on an idle machine.
@@ -100,6 +120,8 @@ In the failed runs the same tablet took 6 to 29 s with no fault at all, while th
 It follows that an app which keeps every core busy delays its own syncs.
 
 ## Finds
+
+The first two are fixed.
 
 - **A second silent loss delays a delete by 54 s,** against the 15 s of P241. The first node must be lost within 10 s of a hold's start, and the second within 10 s of the next hold's.
   The tablet takes the first for a proxy that buffers, and stops expecting zeros. All ten tablets took 53 to 54 s. They took 2 to 6 s if the first hold had had a zero, and 6 to 9 s if both nodes were lost together.

@@ -3,6 +3,8 @@
 Each target is listed as met, missed or not measured. A *must* was asked of this release, and an *aim* was to be pursued after it. Times of searches are p99s, unless they say otherwise.
 [The benchmarks](../docs/benchmarks.md) have the methods. The notes on [a search's time](where-a-searchs-time-goes.md#what-stands-in-the-way) and [the fleet's](where-the-fleets-time-goes.md#what-stands-in-the-way) say what stands in the way of each miss.
 
+[The known issues](../docs/known-issues.md) and [the open bugs](bugs/README.md#open) list what is still wrong, and [the promise check](promise-check-of-0-5-0.md#on-the-final-code) has its verdicts.
+
 ## Search
 
 | What | Must | Aim | Measured | Verdict |

@@ -132,3 +132,15 @@ Temporary tracing showed the erasure begin with the claim, at the backup's last 
 `cellsync restore --lost-store` runs no upkeep, and no node beside it has its claim. `POST /v1/restore` carries no rollback over. The first guesses were a collection, and a node that had read only a part of the graft.
 
 The remedy is for `Node::restore_after` to take a context of its own, as the command does. Many tests rest on that call, so it was left. The check has not been loosened.
+
+## Seeds 9,006,000 to 9,019,999, on cd3ef58a
+
+Nine of the 14,000 failed, and all still do. No trace shows a loss or a wrong record, but each run stopped before its last checks for those. None has a direct test.
+
+| Seed | What is seen |
+| --- | --- |
+| 9007822, 9008087, 9012758, 9016888, 9017152 | After a restore, a sync times out at 120 s, as in seed 1314. Each tablet has had over 260 opens. Each sync had logged between 505 and 684 slots, and was still logging them when its time ran out, so it is slow and not stuck. That the simulator's tiny limit on uploads is the cause is inferred, as the trace doesn't print it. The runs end before the checks for losses. With `--often many-opens,cloud-restored`, a build from before the changes to packs and seats timed out 13 times and this one 17 times, in equal running time. Seed 9100005 then fails on both. |
+| 9009856 | A restore refuses, as "the rollback that made version 9 may have been confirmed, and can't be made again". The rollback had been confirmed after the backup. The trace shows the region's blobs being written anew just after the lost slots were grafted, and before the rollback was made again. It is inferred that this was an overdue erasure, which the serving node's upkeep began and which expired the rollback's target, as in seed 9004892. The command runs no upkeep. No wrong answer is seen, and no second restore is tried. |
+| 9013384 | Before the restore, a closed node answers a read with a 500, "editions lacks slot 5: put that object back from a backup". That is a false alarm of the product, as the store has that slot. Two writers had just stored editions 5 to 7. A debugger shows that the error comes from the check for a gap after an append, and the trace shows that neither that append nor its delete reached the store. So it is inferred that the closed node published its own edition 5 in memory, and took the store's edition 6, which has another parent, for a sign of a gap. Nothing is lost. Whether the next read succeeds is not shown. |
+| 9018731 | A sync timed out after a restore, with the message of the slow seeds above. It was not traced. |
+| 9019709 | An open is refused, as the disk reads neither file of the journal, like 6019389. It was not traced. |

@@ -34,7 +34,7 @@ packages:
 	$(begin)
 	apt-get -qq update
 	apt-get -qq install -y bubblewrap chromium curl debootstrap e2fsprogs faketime gcc-aarch64-linux-gnu libc6-dev-arm64-cross \
-	    haproxy iproute2 libjna-java libxxhash0 nginx openssl qemu-user strace
+	    haproxy iproute2 libjna-java libxxhash0 nginx openssl qemu-user rsync strace
 	apt-get -qq install -y --no-install-recommends gcc-mingw-w64-x86-64-win32 nasm wine wine64 jq systemd umoci
 
 # Cargo locks a target folder for a whole build, so clippy has one of its own.

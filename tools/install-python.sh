@@ -6,5 +6,5 @@ target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 
 cargo build --release --locked -p cellsync-cli
 python3 -m venv "$target/venv"
-"$target/venv/bin/pip" install --quiet . cbor2 matplotlib mypy pandas pyarrow pytest ruff \
+"$target/venv/bin/pip" install --quiet . blake3 cbor2 matplotlib mypy pandas pyarrow pytest ruff \
     -r examples/requirements.txt

@@ -14,6 +14,7 @@ mkfifo "$work/urls"
 trap 'kill $!; wait; rm -rf "$work"' EXIT
 read -r CELLSYNC_URL < "$work/urls"
 export CELLSYNC_URL
+"$cellsync" collection --captures share > /dev/null
 
 printf '%s\n' '{"id": "valve", "vector": [1, 0, 0]}' '{"id": "pump", "vector": [0, 1, 0]}' \
     > "$work/plant.jsonl"

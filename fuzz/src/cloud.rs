@@ -34,6 +34,7 @@ impl Cloud {
             url: "https://node".into(),
             admin_key: KEY.parse().unwrap(),
             peers: Arc::new(NoPeers),
+            first_captures: cellsync_cloud::api::CaptureMode::Share,
             tuning: Tuning::tiny(),
         };
         Node::start(parts).await.map(|node| Cloud { router: node.router(), node })

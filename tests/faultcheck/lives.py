@@ -285,8 +285,9 @@ class Cloud:
             while now() < self.end:
                 guarded(self.history, Life(self, next(self.numbers)).play)
 
+        self.command("init", "--store", self.live)
         [self.start(node) for node in self.nodes]
-        self.ask("PUT", "/v1/collection", {"dim": 16})
+        self.ask("PUT", "/v1/collection", {"dim": 16, "captures": "share"})
         threads = [
             threading.Thread(target=job, daemon=True)
             for job in [self.fail_store] + [live] * AT_ONCE

@@ -193,10 +193,11 @@ class Run:
         shutil.rmtree(store, ignore_errors=True)
         self.net("advertise", self.nodes)
         machine.store = store
+        machine.begin_cloud()
         [machine.start(node) for node in self.nodes]
         shutil.copy(self.disk / "n0/ca.pem", self.config["ca"])
         me = self.actor()
-        me.cloud("setup", "PUT", "/v1/collection", {"dim": DIM}, insist=True)
+        me.cloud("setup", "PUT", "/v1/collection", {"dim": DIM, "captures": "share"}, insist=True)
         return me
 
     def set_up(self):

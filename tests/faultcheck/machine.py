@@ -26,6 +26,11 @@ class Machine:
     def note(self, what, name, t0=None, **more):
         self.history.write("event", name, t0, what=what, **more)
 
+    def begin_cloud(self):
+        """The nodes of a release that has no `init` begin the cloud themselves."""
+        binary = self.binaries.get(next(iter(self.config["nodes"])), self.config["binary"])
+        subprocess.run([binary, "init", "--store", self.store], env=self.env, capture_output=True)
+
     def start(self, name, *flags, wait=True):
         """Says whether the process came up."""
         if self.closed:

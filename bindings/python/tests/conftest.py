@@ -19,6 +19,7 @@ def cloud(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Cloud]:
         try:
             assert process.stdout is not None
             monkeypatch.setenv("CELLSYNC_URL", process.stdout.readline().strip())
+            subprocess.run(["cellsync", "collection", "--captures", "share"], check=True)
             yield Cloud()
         finally:
             process.terminate()

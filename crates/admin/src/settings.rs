@@ -25,7 +25,7 @@ pub struct CollectionSettings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum CaptureMode {
-    /// They join its index.
+    /// They join its index. A log that names no mode has this one, but a new collection logs `Hold`.
     #[default]
     Share,
     /// They reach the cloud, and stay searchable on their own device only.

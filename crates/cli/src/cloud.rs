@@ -1,33 +1,50 @@
-//! `cellsync cloud`: one node.
+//! `cellsync init`, which begins a cloud, and `cellsync cloud`, which runs one of its nodes.
 
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use cellsync_cloud::{Config, Tls, Tuning};
+use anyhow::{Result, ensure};
+use cellsync_cloud::{Config, StoreAt, Tls, Tuning};
 use tokio::sync::oneshot;
 
-use crate::console::print;
+use crate::console::{note, print};
 use crate::process::{ADMIN_KEY, given_or_saved_key, termination};
 use crate::recovery::StoreAccess;
+
+#[derive(clap::Args)]
+#[command(after_help = "Run it once, by hand. In a service's start it could begin a second cloud \
+    on a volume that isn't mounted.")]
+pub struct Init {
+    /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables
+    #[arg(long, value_name = "DIR_OR_URL")]
+    store: String,
+    #[command(flatten)]
+    access: StoreAccess,
+}
+
+impl Init {
+    pub async fn run(self) -> Result<()> {
+        let (location, instance_credentials) = (&*self.store, self.access.instance_credentials);
+        let is_begun = StoreAt { location, instance_credentials }.begin_cloud().await?;
+        ensure!(is_begun, "the store {location} has a cloud already, and is left as it is");
+        note(format_args!("began a cloud in {location}, whose regions hold their captures"));
+        Ok(())
+    }
+}
 
 #[derive(clap::Args)]
 #[command(after_help = "The node prints its URL once it answers. The admin key is \
     CELLSYNC_ADMIN_KEY, or else is generated and saved as admin.key in the cache folder. Give every \
     node of a cluster the same key.")]
 pub struct Args {
-    /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables
-    #[arg(long, value_name = "DIR_OR_URL", default_value = "cellsync-store")]
-    store: String,
+    /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables, in which
+    /// `cellsync init` has begun a cloud [default: cellsync-store, which needs no init]
+    #[arg(long, value_name = "DIR_OR_URL")]
+    store: Option<String>,
     /// Another folder or s3://BUCKET/PREFIX, for photos and manuals; the same on every node
     #[arg(long, value_name = "DIR_OR_URL")]
     files: Option<String>,
-    /// Begin a cloud if the store has none; needed off loopback, and only at the very first start
-    // Off by default, as a volume that isn't mounted looks like a new store. Turn it on for a
-    // cloud's first start. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
-    #[arg(long)]
-    new_cloud: bool,
     /// HOST:PORT; port 0 takes any that is free
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7700")]
     listen: String,
@@ -126,10 +143,10 @@ impl Args {
         let config = Config {
             admin_key: given_or_saved_key(ADMIN_KEY, &self.cache.join("admin.key"))?,
             tuning: self.tuning(),
-            store: self.store,
+            may_begin_cloud: self.store.is_none(),
+            store: self.store.unwrap_or_else(|| "cellsync-store".into()),
             files: self.files,
             instance_credentials: self.access.instance_credentials,
-            new_cloud: self.new_cloud,
             listen: self.listen,
             advertise: self.advertise,
             cache: self.cache,

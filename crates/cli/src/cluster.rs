@@ -6,6 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use cellsync_cloud::StoreAt;
 use cellsync_server::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -37,6 +38,16 @@ pub struct Args {
 pub struct Node {
     child: Child,
     pub url: String,
+}
+
+/// Begins a cloud for the nodes in `dir`, unless one of them has run before.
+pub async fn begin_cloud(dir: &Path) -> Result<()> {
+    if !dir.join("node-0").exists() {
+        let store = std::path::absolute(dir.join("store"))?;
+        let location = store.to_str().context("the folder's name is not text")?;
+        StoreAt { location, instance_credentials: false }.begin_cloud().await?;
+    }
+    Ok(())
 }
 
 impl Node {
@@ -73,6 +84,7 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         let mut terminated = pin!(termination()?);
         let key = given_or_saved_key(ADMIN_KEY, &self.dir.join("admin.key"))?;
+        begin_cloud(&self.dir).await?;
         let start = async |number| {
             let port = self.first_port.map_or(0, |first| first + number);
             let mut command = Node::command(&self.dir, number, port, &key)?;

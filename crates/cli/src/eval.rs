@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 use tokio::task::block_in_place;
 
-use crate::cluster::Node;
+use crate::cluster::{Node, begin_cloud};
 use crate::console::{LOG_FILTER, Progress, parse_word, print, print_json, table};
 use crate::import::{Consent, import};
 use crate::input::{Input, InputOptions, Row};
@@ -86,9 +86,8 @@ impl Args {
         let space = space.with_context(|| unreadable(&self.file))?;
         let queries = self.read_queries(&space).with_context(|| unreadable(&self.queries))?;
         let key = Key::generate(&Host::real());
-        // The node would warn that its store is empty.
-        let logs = "warn,cellsync_cloud::serve::cache=error";
-        let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, logs)).await?;
+        begin_cloud(dir).await?;
+        let node = Node::start(Node::command(dir, 0, 0, &key)?.env(LOG_FILTER, "warn")).await?;
         let cloud = Client::new(&node.url, key, None)?;
         let (dim, metric) = (Some(space.dim()), self.metric);
         cloud.put_collection(&CollectionSettings { dim, metric, ..Default::default() }).await?;

@@ -39,6 +39,8 @@ enum Command {
     Demo(cellsync_fleet::DemoArgs),
     /// Measure recall, latency, disk and download size on your own vectors
     Eval(eval::Args),
+    /// Begin a new cloud in an empty store
+    Init(cloud::Init),
     /// Run one cloud node; nodes on one store form a cluster
     Cloud(cloud::Args),
     /// Start several cloud nodes as processes, and print their URLs
@@ -112,6 +114,7 @@ impl Command {
                 cellsync_fleet::fleet(*args)
             }
             Command::Eval(args) => run(args.run()),
+            Command::Init(args) => run(args.run()),
             Command::Cloud(args) => {
                 allocator::use_mimalloc();
                 run(args.run())

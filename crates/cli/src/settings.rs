@@ -23,7 +23,7 @@ pub struct Collection {
     /// f32, so that captures arrive bit for bit, or f16, which halves uploads (not under l2)
     #[arg(long, value_parser = parse_word::<Dtype>)]
     dtype: Option<Dtype>,
-    /// What new regions do with captures: share or hold
+    /// What new regions do with captures: hold, as in a new collection, or share
     #[arg(long, value_name = "MODE", value_parser = parse_word::<CaptureMode>)]
     captures: Option<CaptureMode>,
     #[command(flatten)]

@@ -127,8 +127,8 @@ fn parts_that_share_only_a_cloud_find_their_captures_behind_its_gateways() {
     let keepers = format!("{},{}", stores[0].1, stores[1].1);
     let gateways =
         [(); 2].map(|()| serve(command(&format!("fleet bucket --gateway-to {keepers}"))));
-    let nodes = [0, 1].map(|index| {
-        let mut node = command(&format!("cloud --store s3://fleet --cache cache-{index}"));
+    let on_bucket = |index: usize, arguments: &str| {
+        let mut node = command(&format!("{arguments} --store s3://fleet"));
         let settings = std::env::vars_os().map(|(name, _)| name);
         for name in settings.filter(|name| name.as_encoded_bytes().starts_with(b"AWS_")) {
             node.env_remove(name);
@@ -136,8 +136,10 @@ fn parts_that_share_only_a_cloud_find_their_captures_behind_its_gateways() {
         node.env("AWS_ENDPOINT", &gateways[index].1).env("AWS_ALLOW_HTTP", "true");
         node.env("AWS_ACCESS_KEY_ID", "any").env("AWS_SECRET_ACCESS_KEY", "any");
         node.env("NO_PROXY", "127.0.0.1");
-        serve(node)
-    });
+        node
+    };
+    assert!(on_bucket(0, "init").status().unwrap().success());
+    let nodes = [0, 1].map(|index| serve(on_bucket(index, &format!("cloud --cache cache-{index}"))));
     let flags = format!(
         "fleet load --cloud {},{} --stand-in {keepers} --gateway {},{} --clients 10 --regions 2 --captures 200 \
         --dim 128 --kbps 1000 --vectors 1000 --changes 100 --delay-ms 10 --memory-mb 0 --tablets 1",

@@ -76,7 +76,7 @@ impl Site {
             files: None,
             store: self.store.clone(),
             instance_credentials: false,
-            new_cloud: false,
+            may_begin_cloud: true,
             listen: listen.into(),
             advertise: None,
             cache: self.dir.path().join(cache),

@@ -39,6 +39,7 @@ impl Cloud {
             url: "https://cloud.example".into(),
             admin_key: ADMIN_KEY.parse()?,
             peers: Arc::new(NoPeers),
+            first_captures: cellsync_cloud::api::CaptureMode::Share,
             tuning,
         };
         Ok(Cloud { node: Node::start(parts).await?, store, files: Arc::default() })

@@ -225,6 +225,7 @@ impl Cluster {
             admin_key: ADMIN_KEY.parse()?,
             peers: Arc::new(PeerLink { network, url: url.clone(), process: process.clone() }),
             url,
+            first_captures: cellsync_cloud::api::CaptureMode::Share,
             tuning: self.tuning.clone(),
         });
         let node = node.await?;

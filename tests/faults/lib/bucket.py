@@ -194,10 +194,14 @@ def tls_node(rig, store, *flags):
     ]
     node = Node(args, dict(rig.env), rig.env["CELLSYNC_ADMIN_KEY"], rig.dir / f"{name}.log")
     rig.servers.append(node)
+    is_new = node.begin_cloud()
     node.process = subprocess.Popen(
         node.args, env=node.env, stdout=subprocess.PIPE, stderr=node.log.open("w"), text=True
     )
     node.url, node.ca = node.process.stdout.readline().strip(), rig.dir / name / "ca.pem"
+    if is_new and node.url:
+        ca = node.ca if node.ca.exists() else rig.dir / "ca.pem"
+        attempt(rig, "collection", "--captures", "share", "--url", node.url, "--ca", ca)
     return node
 
 

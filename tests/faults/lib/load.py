@@ -53,9 +53,12 @@ def plain_node_on(rig, cores):
 def tls_node_on(rig, cores):
     node = new_node(rig, cores, "--tls-name", "localhost")
     how = {"env": node.env, "stdout": subprocess.PIPE, "stderr": node.log.open("w"), "text": True}
+    is_new = node.begin_cloud()
     node.process = subprocess.Popen(node.prefix + node.args, **how)
     node.url = node.process.stdout.readline().strip()
     assert node.url, node.log.read_text()[-300:]
+    if is_new:
+        rig.cli("collection", "--captures", "share", "--url", node.url, "--ca", node.ca)
     return node
 
 

@@ -26,16 +26,15 @@ def main(rig, _):
     node = Node(args, rig.env, rig.env["CELLSYNC_ADMIN_KEY"], rig.dir / "node.log")
     rig.servers.append(node)
     usual = [*node.args[:-1], f"0.0.0.0:{node.port}", "--advertise", node.url]
-    told = ["--new-cloud"] if "--new-cloud" in rig.cli("cloud", "--help") else []
 
-    def start_empty(*flags):
+    def start_empty():
         shutil.rmtree(cache, ignore_errors=True)
         node.log.unlink(missing_ok=True)
-        node.args = [*usual, *flags]
+        node.args = usual
         node.start()
 
-    # The cloud is begun by that start, before any write.
-    start_empty(*told)
+    # The cloud is begun for that start, before any write.
+    start_empty()
     node.kill()
     start_empty()
     node.upsert("r", ["a"], vectors(1))
@@ -44,14 +43,14 @@ def main(rig, _):
     try:
         start_empty()
     except RuntimeError:
-        assert "--new-cloud" in node.log.read_text(), node.log.read_text()
+        assert "cellsync init" in node.log.read_text(), node.log.read_text()
     else:
         write = status_of(lambda: node.upsert("r", ["b"], vectors(1, seed=1)))
         print(f"the node starts on the mount point, and a write answers {write}")
         return True
     shutil.rmtree(store.parent, ignore_errors=True)
     away.rename(store.parent)
-    start_empty(*told)
+    start_empty()
     read = status_of(lambda: node.call("GET", "/v1/regions/r/records/a"))
     print(f"the node refuses to start; with the volume back, the record answers {read}")
     return read != 200

@@ -14,13 +14,14 @@ region hold.
 import os
 
 from bucket import attempt, staged, vectors
-from rig import status_of
+from rig import Node, status_of
 
 RECORDS, CAPTURES_A_DAY, DELETES_A_DAY, SHIFT_BYTES, VISITS = 20_000, 6_660, 12, 7_200_000, 2
 
 
 def main(rig, _):
     points = vectors(RECORDS + 4 * VISITS * CAPTURES_A_DAY, 384)
+    Node.shares = False
     node = rig.node()
     rig.load("r", points[:RECORDS])
     if os.environ.get("CONTROL"):

@@ -56,8 +56,8 @@ fn a_cluster_outlives_a_node_and_no_node_outlives_it() {
 
 #[test]
 fn a_node_without_a_key_makes_one() {
-    let site = Site::offline();
-    let mut command = site.command("cloud --store s --cache c --listen 127.0.0.1:0");
+    let site = Site::with_store();
+    let mut command = site.command("cloud --store store --cache c --listen 127.0.0.1:0");
     let node = Server::start(command.env_remove("CELLSYNC_ADMIN_KEY"));
     site.refuses(&format!("status --url {}", node.url), &["401"]);
     let status = site.run(&format!("status --json --url {} --key-file c/admin.key", node.url));
@@ -90,7 +90,7 @@ fn settings_change_only_where_they_are_given() {
     site.run("collection --metric l2 --model mini");
     site.refuses("collection --dtype f16", &["f16", "l2", "use f32"]);
     site.run("collection --metric dot");
-    let collection = json!({"dim": 8, "metric": "dot", "model": "mini", "dtype": "f16"});
+    let collection = json!({"dim": 8, "metric": "dot", "model": "mini", "dtype": "f16", "captures": "share"});
     assert_eq!(shown("collection --dim 8 --dtype f16"), collection);
     assert_eq!(site.cloud().get("/v1/collection"), collection);
 

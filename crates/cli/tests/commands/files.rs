@@ -66,6 +66,7 @@ fn files_need_a_store_of_their_own() {
     site.refuses("files put --region north photo", &["--files"]);
     site.refuses("files put --region north photo missing", &["cannot read missing"]);
     site.refuses("files get --region north photo out", &["no file's name"]);
+    site.run("init --store store");
     for place in ["store", "store/files", ".", "cache/files"] {
         let line =
             format!("cloud --listen 127.0.0.1:0 --store store --cache cache --files {place}");

@@ -25,9 +25,17 @@ impl Site {
         Site { cloud: None, dir: tempfile::tempdir().unwrap() }
     }
 
+    /// A site with no node, whose folder `store` has a new cloud.
+    pub fn with_store() -> Site {
+        let site = Site::offline();
+        site.run("init --store store");
+        site
+    }
+
     pub fn with_cloud() -> Site {
         let mut site = Site::offline();
         site.cloud = Some(Server::start(&mut site.command("cloud --listen 127.0.0.1:0")));
+        site.run("collection --captures share");
         site
     }
 

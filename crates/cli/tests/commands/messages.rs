@@ -46,8 +46,8 @@ fn a_dead_node_does_not_hide_a_live_ones_refusal() {
 
 #[test]
 fn a_command_that_lacks_the_authority_says_once_how_to_give_it() {
-    let site = Site::offline();
-    drop(node(&site, "--store other --tls-name localhost"));
+    let site = Site::with_store();
+    drop(node(&site, "--store store --tls-name localhost"));
     fs::rename(site.path("c/ca.pem"), site.path("other.pem")).unwrap();
     fs::remove_dir_all(site.path("c")).unwrap();
     let (secure, (_port, dead)) = (node(&site, "--tls-name localhost"), dead_node());

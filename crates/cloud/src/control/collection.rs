@@ -25,6 +25,11 @@ impl Control {
         CollectionSettings { dim, metric, model, dtype, captures: self.default_captures }
     }
 
+    /// Whether nothing has a mode for captures yet, as no region, tablet or setting has been made.
+    pub fn is_blank(&self) -> bool {
+        self.collection_id.is_none() && self.regions.is_empty() && self.default_captures.is_none()
+    }
+
     /// The collection, once it is fixed.
     pub fn collection(&self) -> Option<Collection> {
         self.collection_id.and_then(|id| self.collection_with(id, None))

@@ -237,7 +237,10 @@ fn control_events(entry: &Entry, logged: Moment, newest: &Control) -> Vec<Event>
         _ => None,
     };
     let is_setting = |edit: &Edit| matches!(edit, Edit::Embedding(_) | Edit::DefaultCaptures(_));
-    let settings = edits.iter().any(is_setting).then(|| event(Action::SetCollection, &[], None));
+    // A new cloud's mode is nobody's write.
+    let is_beginning = author.is_none() && matches!(edits.first(), Some(Edit::History(_)));
+    let settings = (edits.iter().any(is_setting) && !is_beginning)
+        .then(|| event(Action::SetCollection, &[], None));
     // It has changed only how the device gets its regions.
     let reassignment = match subject {
         Some(Subject::Assignment(name))

@@ -40,6 +40,7 @@ use std::sync::Arc;
 pub(crate) use backup::{Reading, back_up, check_expects_no_writes, check_first_run_finished};
 pub(crate) use cache::work_dir;
 use cellsync_admin::{Restore, Restored};
+use cellsync_admin::CaptureMode;
 use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
@@ -72,6 +73,8 @@ pub struct NodeParts {
     pub peers: Arc<dyn Peers>,
     /// Intervals, retentions and sizes.
     pub tuning: Tuning,
+    /// What the collection does with captures until it is told otherwise, if this node finds the cloud blank.
+    pub first_captures: CaptureMode,
 }
 
 /// One node of a cloud. It is cheap to clone.

@@ -5,27 +5,30 @@
 
 use std::sync::Arc;
 
+use cellsync_admin::CaptureMode;
 use cellsync_store::context::Context;
 use cellsync_store::probe;
 use object_store::ObjectStore;
 
 use super::backup::check_not_unfinished;
 use super::{Cloud, Node, NodeParts, cache, work_dir};
+use crate::control::{Control, Edit, Entry, History};
 use crate::{Error, Result, Tuning};
 
 impl Node {
     /// Claims the cache, checks that the store keeps its promises, and joins the cluster.
     pub async fn start(parts: NodeParts) -> Result<Node> {
-        let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
+        let NodeParts { store, host, cache, url, admin_key, peers, tuning, first_captures } = parts;
         let lock = cache::claim(&*host.disk, &cache)?;
         let context = Context::new(&url, host, store, tuning);
         let store_now_ms = probe(&context).await?;
         let cloud = Arc::new(Cloud::new(context, work_dir(&cache), &admin_key, peers));
         let is_unrestored = cloud.prepare_store(store_now_ms).await?;
         Box::pin(cloud.look_for_closure()).await?;
-        let lacks_history = cloud.control.refresh().await?.state.history().is_none();
-        if lacks_history && !is_unrestored && !Box::pin(cloud.is_closed()).await? {
-            cloud.require_history().await?;
+        let control = &cloud.control.refresh().await?.state;
+        let is_begun = control.history().is_some() && !control.is_blank();
+        if !is_begun && !is_unrestored && !Box::pin(cloud.is_closed()).await? {
+            cloud.log_beginning(first_captures).await?;
         }
         cloud.cluster.beat().await?;
         cloud.begin_audit().await?;
@@ -35,7 +38,7 @@ impl Node {
     /// Starts a node on an existing cloud. It serves reads, and writes nothing until
     /// [`Node::begin_writing`] has succeeded.
     pub async fn start_reading(parts: NodeParts) -> Result<Node> {
-        let NodeParts { store, host, cache, url, admin_key, peers, tuning } = parts;
+        let NodeParts { store, host, cache, url, admin_key, peers, tuning, .. } = parts;
         let lock = cache::claim(&*host.disk, &cache)?;
         let context = Context::new(&url, host, store, tuning);
         context.store.set_only_reads(true);
@@ -69,6 +72,24 @@ impl Node {
 }
 
 impl Cloud {
+    /// Begins a cloud on a store that has none, without joining it.
+    pub async fn begin(&self, first_captures: CaptureMode) -> Result<()> {
+        self.prepare_store(probe(&self.context).await?).await?;
+        self.log_beginning(first_captures).await
+    }
+
+    /// Gives the cloud a history, and a blank one its mode. A stored collection that has logged no mode
+    /// shares, so a new one's must be in the log.
+    async fn log_beginning(&self, first_captures: CaptureMode) -> Result<()> {
+        let entry = |control: &Control| {
+            let history = control.history().is_none().then(|| History::first(&self.context));
+            let mode = control.is_blank().then_some(Edit::DefaultCaptures(first_captures));
+            let edits = Vec::from_iter(history.map(Edit::History).into_iter().chain(mode));
+            Ok((!edits.is_empty()).then(|| Entry::of(edits)))
+        };
+        self.control.update(entry).await.map(drop)
+    }
+
     async fn bind_to_store(&self) -> Result<()> {
         check_not_unfinished(&self.context.store).await?;
         Box::pin(self.check_no_node_is_too_old()).await?;

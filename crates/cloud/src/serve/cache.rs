@@ -33,8 +33,7 @@ pub(super) async fn check(cache: &Path, location: &str, store: &Store) -> Result
     if has_served_it {
         return Err(Error::Conflict(format!(
             "the store {location} is empty, though this node has served a cloud from it. Is its \
-             volume mounted? To start a new cloud there, remove {}",
-            note.display()
+             volume mounted? To begin a new cloud there, run: cellsync init --store {location}"
         )));
     }
     Ok(false)
@@ -45,13 +44,9 @@ pub(super) fn check_may_begin_cloud(location: &str, is_allowed: bool) -> Result<
     if !is_allowed {
         return Err(Error::Conflict(format!(
             "the store {location} has no cloud. Is its name right, and its volume mounted? To \
-             begin a new cloud there, start this node once with --new-cloud"
+             begin a new cloud there, run: cellsync init --store {location}"
         )));
     }
-    tracing::warn!(
-        "the store {location} is empty, so this node begins a new cloud. If it should have joined \
-         one, stop it, and check the store's name and that its volume is mounted"
-    );
     Ok(())
 }
 

@@ -17,11 +17,11 @@ use axum::http::HeaderValue;
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
 use axum_server::Handle;
-use cellsync_admin::with_authorities;
+use cellsync_admin::{CaptureMode, with_authorities};
 use cellsync_host::Host;
 use cellsync_protocol::routes::BUSY_HEADER;
 use cellsync_server::Key;
-use cellsync_store::backend::Opened;
+use cellsync_store::backend::{Location, Opened};
 use cellsync_store::context::Metrics;
 use cellsync_store::{Store, backend};
 use futures::future::{OptionFuture, join4};
@@ -42,6 +42,8 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(2);
 const BUSY_UPLOADERS: usize = 500;
 /// The start of 2026. A calendar before it was never set.
 const EARLIEST_UNIX_MS: u64 = 1_767_225_600_000;
+/// Shared captures would outrun a large fleet's links, and nobody would have reviewed them.
+const FIRST_CAPTURES: CaptureMode = CaptureMode::Hold;
 
 /// How a node runs.
 #[derive(Clone, Debug)]
@@ -55,10 +57,10 @@ pub struct Config {
     // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
     // the machine's role gives access to the bucket. It has no journal entry.
     pub instance_credentials: bool,
-    /// Lets a node that listens beyond loopback begin a cloud, if the store has none.
-    // Off by default, as a volume that isn't mounted looks like a new store. Turn it on for a
-    // cloud's first start. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
-    pub new_cloud: bool,
+    /// Lets the node begin a cloud if the store has none, as [`StoreAt::begin_cloud`] does.
+    // Off by default, as a volume that isn't mounted looks like a new store. Turn it on only for a
+    // store that is for trying things out. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
+    pub may_begin_cloud: bool,
     /// `HOST:PORT`. Port 0 takes any that is free.
     pub listen: String,
     /// The URL at which the other nodes reach this one. The default comes from `listen`, or from
@@ -109,7 +111,7 @@ pub async fn serve(
         store,
         files,
         instance_credentials,
-        new_cloud,
+        may_begin_cloud,
         listen,
         advertise,
         cache,
@@ -119,11 +121,11 @@ pub async fn serve(
     } = config;
     cellsync_host::return_freed_memory();
     let host = Host::real();
-    if host.clock.unix_ms() < EARLIEST_UNIX_MS {
-        // The feed and the audit would show its dates.
-        return Err(Error::invalid("this machine's clock is not set"));
-    }
+    check_clock_is_set(&host)?;
     let location = &store;
+    if is_absent_folder(location)? {
+        cache::check_may_begin_cloud(location, may_begin_cloud)?;
+    }
     let Opened { objects: store, bucket, has_own_clock, has_expiring_keys } =
         backend::open(location, instance_credentials).await?;
     if has_expiring_keys {
@@ -136,15 +138,15 @@ pub async fn serve(
     let before_start =
         Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
     let has_cloud = cache::check(&cache, location, &before_start).await?;
+    if !has_cloud {
+        cache::check_may_begin_cloud(location, may_begin_cloud)?;
+    }
     let files =
         files.as_ref().map(|it| files::open(it, location, &cache, instance_credentials, &tuning));
     let files = OptionFuture::from(files).await.transpose()?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
-    if !has_cloud {
-        cache::check_may_begin_cloud(location, new_cloud || address.ip().is_loopback())?;
-    }
     let tls = match tls {
         Tls::Auto if address.ip().is_loopback() => Tls::Off,
         tls => tls,
@@ -170,7 +172,7 @@ pub async fn serve(
 
     let url = url.as_str().trim_end_matches('/').to_owned();
     let parts =
-        NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning };
+        NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning, first_captures: FIRST_CAPTURES };
     let starter = Starter { parts, store: before_start, bucket };
     let node = starter.start(has_cloud).await?;
     cache::close_to_others(&cache);
@@ -205,6 +207,19 @@ pub async fn serve(
     };
     node.kill();
     served?.1
+}
+
+/// The feed and the audit would show the dates of a clock that isn't set.
+fn check_clock_is_set(host: &Host) -> Result<()> {
+    match host.clock.unix_ms() < EARLIEST_UNIX_MS {
+        true => Err(Error::invalid("this machine's clock is not set")),
+        false => Ok(()),
+    }
+}
+
+/// Opening such a store would create it.
+fn is_absent_folder(location: &str) -> Result<bool> {
+    Ok(matches!(Location::parse(location)?, Location::Folder(path) if matches!(path.try_exists(), Ok(false))))
 }
 
 /// Ends `background` at the `shutdown`. It fails if that task ends first, as no node may serve without it.

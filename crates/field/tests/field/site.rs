@@ -59,6 +59,7 @@ async fn start_node(store: Arc<InMemory>, host: Host) -> Node {
         url: "https://node".into(),
         admin_key: ADMIN_KEY.parse().unwrap(),
         peers: Arc::new(NoPeers),
+        first_captures: cellsync_cloud::api::CaptureMode::Share,
         // Often enough for upkeep, and seldom enough to play months.
         tuning: cellsync_cloud::Tuning {
             heartbeat_interval: 60 * MINUTE,

@@ -68,6 +68,10 @@ impl<'a> Cloud<'a> {
             let cores = cores.transpose()?.unwrap_or(vec![Vec::new(); nodes]);
             stand_in = deployment.bucket.then(|| harness.start_bucket()).transpose()?;
             let bucket = stand_in.as_ref().map(StandIn::first);
+            let mut init = harness.command("init")?;
+            name_store(&mut init, harness, bucket);
+            // It fails if the store has a cloud. If anything else is wrong, the nodes say so.
+            init.output()?;
             let start = |index, cores: &Vec<_>| Node::start(harness, index, &key, bucket, cores);
             let nodes = for_each(&cores, nodes, start)?;
             let endpoints = nodes.iter().map(|node| node.server.endpoint.clone()).collect();
@@ -281,19 +285,23 @@ impl Node {
     ) -> Result<Node> {
         let name = format!("node-{index}");
         let cache = harness.folder().join(&name);
-        let store = bucket.map(|_| format!("s3://{BUCKET}")).or(harness.deployment.store.clone());
-        let store = store.map_or(harness.folder().join("store"), PathBuf::from);
         let confinement = Confinement { cores: cores.into(), memory: None };
         let server = harness.server(&name, "cloud", confinement, |command| {
-            command.arg("--store").arg(store).arg("--cache").arg(&cache);
-            command.args(&harness.deployment.node_arg);
+            name_store(command, harness, bucket);
+            command.arg("--cache").arg(&cache).args(&harness.deployment.node_arg);
             command.env("CELLSYNC_ADMIN_KEY", key.expose());
-            if let Some(bucket) = bucket {
-                use_stand_in(command, bucket);
-            }
         })?;
         server.start()?;
         Ok(Node { server, cache })
+    }
+}
+
+/// Gives a node, or the command that begins its cloud, the run's store.
+fn name_store(command: &mut Command, harness: &Harness, bucket: Option<&Endpoint>) {
+    let store = bucket.map(|_| format!("s3://{BUCKET}")).or(harness.deployment.store.clone());
+    command.arg("--store").arg(store.map_or(harness.folder().join("store"), PathBuf::from));
+    if let Some(bucket) = bucket {
+        use_stand_in(command, bucket);
     }
 }
 

@@ -144,12 +144,19 @@ impl Harness {
         confinement: Confinement,
         configure: impl FnOnce(&mut Command),
     ) -> Result<Arc<Server>> {
+        let mut command = self.command(subcommand)?;
+        configure(&mut command);
+        self.adopt(name, command, confinement, subcommand == "cloud" && self.deployment.tls)
+    }
+
+    /// The `subcommand` of the build that is under test.
+    fn command(&self, subcommand: &str) -> Result<Command> {
         let Deployment { binary, tablet_binary, .. } = &self.deployment;
         let binary = tablet_binary.as_ref().filter(|_| subcommand == "device").or(binary.as_ref());
         let mut command =
             Command::new(binary.map_or_else(std::env::current_exe, std::path::absolute)?);
-        configure(command.arg(subcommand));
-        self.adopt(name, command, confinement, subcommand == "cloud" && self.deployment.tls)
+        command.arg(subcommand);
+        Ok(command)
     }
 
     /// Starts the [stand-in for S3](crate::bucket). It is always this build's.

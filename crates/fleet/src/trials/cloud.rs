@@ -50,7 +50,7 @@ impl LocalCloud {
             files: None,
             store: store.to_str().context("the folder's name is not text")?.into(),
             instance_credentials: false,
-            new_cloud: false,
+            may_begin_cloud: true,
             listen: "127.0.0.1:0".into(),
             advertise: None,
             cache: folder.path().join("cache"),
@@ -64,7 +64,8 @@ impl LocalCloud {
         let Ok(url) = told.recv() else { bail!("the node ended: {:?}", runtime.block_on(node)?) };
 
         let office = Client::new(&url, admin_key, None)?;
-        let collection = CollectionSettings { dim: Some(dim), metric, ..Default::default() };
+        let (dim, captures) = (Some(dim), Some(CaptureMode::Share));
+        let collection = CollectionSettings { dim, metric, captures, ..Default::default() };
         runtime.block_on(office.put_collection(&collection))?;
         runtime.block_on(office.put_region(REGION, &RegionSettings::default()))?;
         Ok(LocalCloud { url, office, runtime, store, _folder: folder })

@@ -31,13 +31,14 @@ fn try_start(site: &Site, line: &str) -> Result<(), String> {
 
 #[test]
 fn a_cache_that_is_a_store_or_has_the_operators_files_is_refused() {
-    let site = Site::offline();
+    let site = Site::with_store();
     Server::start(&mut site.command(NODE)).call(CHANGES, upsert("a"));
     fs::create_dir_all(site.path("work/regions")).unwrap();
     site.write("work/regions/north.npy", "the operator's");
     for (store, cache) in
         [("new", "new/."), ("own/regions/s", "own"), ("other", "store"), ("store", "work")]
     {
+        fs::create_dir_all(site.path(store)).unwrap();
         let line = format!("cloud --listen 127.0.0.1:0 --store {store} --cache {cache}");
         assert!(try_start(&site, &line).unwrap_err().contains("--cache"), "{line}");
     }
@@ -47,7 +48,7 @@ fn a_cache_that_is_a_store_or_has_the_operators_files_is_refused() {
 
 #[test]
 fn nothing_is_written_where_the_store_was_while_its_volume_is_away() {
-    let site = Site::offline();
+    let site = Site::with_store();
     let node = Server::start(&mut site.command(NODE));
     node.call(CHANGES, upsert("a"));
     node.get("/v1/regions/north");
@@ -71,6 +72,36 @@ fn nothing_is_written_where_the_store_was_while_its_volume_is_away() {
 }
 
 #[test]
+fn only_init_begins_a_cloud_in_a_store_that_was_named() {
+    let site = Site::offline();
+    assert!(try_start(&site, NODE).unwrap_err().contains("cellsync init --store store"));
+    assert!(!site.path("store").exists());
+    fs::create_dir(site.path("store")).unwrap();
+    assert!(try_start(&site, NODE).unwrap_err().contains("cellsync init --store store"));
+
+    site.run("init --store store");
+    Server::start(&mut site.command(NODE)).call(CHANGES, upsert("a"));
+    site.refuses("init --store store", &["has a cloud already"]);
+    Server::start(&mut site.command(NODE)).get("/v1/regions/north/records/a");
+
+    fs::remove_dir_all(site.path("store/control")).unwrap();
+    site.refuses("init --store store", &["has a cloud already"]);
+}
+
+#[test]
+fn a_new_clouds_regions_hold_their_captures_however_it_was_begun() {
+    for line in [NODE, "cloud --listen 127.0.0.1:0", "cluster --dir c --nodes 1"] {
+        let site = Site::with_store();
+        let node = Server::start(&mut site.command(line));
+        node.call(CHANGES, upsert("a"));
+        node.call("PUT /v1/regions/south", json!({"keep_captures": 5}));
+        for region in ["north", "south"] {
+            assert_eq!(node.get(&format!("/v1/regions/{region}"))["captures"], "hold", "{line}");
+        }
+    }
+}
+
+#[test]
 fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
     let site = Site::offline();
     let open_entries = |store: &str| {
@@ -83,6 +114,7 @@ fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
         fs::set_permissions(site.path(name), Permissions::from_mode(0o755)).unwrap();
     };
     ["store/lost+found", "copy/lost+found"].into_iter().for_each(open_up);
+    site.run("init --store store");
     let node = Server::start(&mut site.command(NODE));
     node.call(CHANGES, upsert("a"));
     node.call("POST /v1/keys", json!({"role": "read_only"}));
@@ -98,7 +130,7 @@ fn a_store_is_closed_to_other_users_in_a_folder_that_is_not() {
 
 #[test]
 fn an_authority_that_other_users_could_read_is_refused_until_it_is_replaced() {
-    let site = Site::offline();
+    let site = Site::with_store();
     let node = format!("{NODE} --tls-name node");
     let authority = || fs::read(site.path("cache/ca.pem")).unwrap();
     try_start(&site, &node).unwrap();
@@ -117,7 +149,7 @@ fn an_authority_that_other_users_could_read_is_refused_until_it_is_replaced() {
 
 #[test]
 fn the_records_in_a_cache_are_closed_to_other_users() {
-    let site = Site::offline();
+    let site = Site::with_store();
     let work = site.path("cache/regions");
     fs::create_dir_all(&work).unwrap();
     fs::set_permissions(&work, Permissions::from_mode(0o755)).unwrap();
@@ -128,7 +160,7 @@ fn the_records_in_a_cache_are_closed_to_other_users() {
 /// The first node would otherwise take the age of a snapshot's mark for an outage since the restore.
 #[test]
 fn a_restore_marks_the_stores_time() {
-    let site = Site::offline();
+    let site = Site::with_store();
     let node = Server::start(&mut site.command(NODE));
     node.call(CHANGES, upsert("a"));
     assert!(node.terminate().success());
@@ -140,7 +172,7 @@ fn a_restore_marks_the_stores_time() {
 
 #[test]
 fn a_restore_stops_if_a_lost_log_ends_before_the_backups() {
-    let site = Site::offline();
+    let site = Site::with_store();
     let node = Server::start(&mut site.command(NODE));
     for id in ["a", "b"] {
         node.call(CHANGES, upsert(id));

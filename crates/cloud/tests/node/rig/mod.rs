@@ -222,6 +222,7 @@ impl Cluster {
             url: url.clone(),
             admin_key: KEY.parse().unwrap(),
             peers: self.network.clone(),
+            first_captures: cellsync_cloud::api::CaptureMode::Share,
             tuning: self.tuning.clone(),
         };
         let node = Node::start(parts).await?;

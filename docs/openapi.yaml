@@ -115,6 +115,13 @@ paths:
                   items: {type: object, additionalProperties: false, required: [id, payload], properties: {id: {type: string}, payload: {}}}
                   description: New payloads for records that the region has. Any other id is 404. A record that is deleted while the request is under way stays deleted.
                 delete: {type: array, maxItems: 10000, items: {type: string}}
+                unless_written_since:
+                  type: integer
+                  minimum: 0
+                  description: |
+                    A version. The ids that have been written since then, or have a live held capture, are
+                    left as they are. It is 409 if an import or a rollback has come since, and 410 if the
+                    log no longer leads on from that version.
             example:
               upsert: [{id: pole-17, vector: [0.1, 0.7, 0.2, 0.4], payload: {kind: photo}}]
               delete: [pole-9]
@@ -127,7 +134,9 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [version]
-                properties: {version: {type: integer}}
+                properties:
+                  version: {type: integer}
+                  left_out: {type: array, items: {type: string}, description: "The ids that `unless_written_since` has left, if any."}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/captures:
     parameters: [{$ref: "#/components/parameters/region"}]

@@ -102,6 +102,7 @@ def exported(cloud: Cloud, file: Path) -> dict[str, Any]:
 
 def carry_over(old: Cloud, new: Cloud, model: Model, folder: Path) -> None:
     """Make the new cloud's records those of the old one, and leave its own captures alone."""
+    seen = new.region(REGION)["version"]
     wanted, held = exported(old, folder / "old.jsonl"), exported(new, folder / "new.jsonl")
     gone = [id for id, payload in held.items() if id not in wanted and not is_native(payload)]
     changed = {
@@ -110,10 +111,12 @@ def carry_over(old: Cloud, new: Cloud, model: Model, folder: Path) -> None:
         if id not in held or (held[id] != payload and not is_native(held[id]))
     }
     if gone:
-        new.delete(REGION, gone)
+        new.delete(REGION, gone, unless_written_since=seen)
     if changed:
         vectors = [model.embed_passage(payload["text"]) for payload in changed.values()]
-        new.upsert(REGION, list(changed), vectors, list(changed.values()))
+        new.upsert(
+            REGION, list(changed), vectors, list(changed.values()), unless_written_since=seen
+        )
     print(f"The office embeds {len(changed)} records again, and deletes {len(gone)}.")
 
 

@@ -106,6 +106,13 @@ class _ThisThread(threading.local):
 _this_thread = _ThisThread()
 
 
+class Written(int):
+    """The first version that has a write."""
+
+    left_out: list[str]
+    """The ids that `unless_written_since` has left as they were."""
+
+
 class Promoted(NamedTuple):
     """What became of the ids that were to be promoted."""
 
@@ -224,8 +231,14 @@ class Cloud:
         ids: Iterable[str],
         vectors: ArrayLike,
         payloads: Iterable[Any] | None = None,
-    ) -> int:
-        """Write up to 10,000 records, all or none. Return the first version that has them."""
+        *,
+        unless_written_since: int | None = None,
+    ) -> Written:
+        """Write up to 10,000 records, all or none. Return the first version that has them.
+
+        `unless_written_since` is the version that the caller has read. The ids that have been
+        written since then, or have a held capture, stay as they are, and are the `left_out`.
+        """
         rows = as_matrix(vectors)
         names = as_column([ids] if isinstance(ids, str) else ids, "ids", len(rows))
         for row in np.flatnonzero(~np.isfinite(rows).all(axis=1)).tolist():
@@ -237,32 +250,44 @@ class Cloud:
             name = to_json(names[row], f"record {row}: the id")
             text = to_json(payload, f"record {row}: the payload")
             records.append(form % (name, text, *rows[row].tolist()))
-        return self._change(region, b'{"upsert":[%b]}' % b",".join(records))
+        return self._change(region, "upsert", b"[%b]" % b",".join(records), unless_written_since)
 
-    def patch(self, region: str, ids: Iterable[str], payloads: Iterable[Any]) -> int:
-        """Replace the payloads of up to 10,000 records, all or none. Return the new version."""
+    def patch(
+        self,
+        region: str,
+        ids: Iterable[str],
+        payloads: Iterable[Any],
+        *,
+        unless_written_since: int | None = None,
+    ) -> Written:
+        """Replace the payloads of up to 10,000 records, all or none. The rest is as for `upsert`."""
         if isinstance(ids, set | frozenset) and len(ids) > 1:
             raise InvalidError("ids must be in the payloads' order, and a set has none")
         names = as_names(ids)
         pairs = zip(names, as_column(payloads, "payloads", len(names)), strict=True)
         patch = [{"id": name, "payload": payload} for name, payload in pairs]
-        return self._change(region, to_json({"patch": patch}, "the patches"))
+        return self._change(region, "patch", to_json(patch, "the patches"), unless_written_since)
 
     def rollback(self, region: str, version: int) -> int:
         """Make a new version with the records of one of the last seven days, and return it."""
         path = _path("regions", region, "rollback")
         return int(self._http.call("POST", path, version=version)["version"])
 
-    def delete(self, region: str, ids: str | Iterable[str]) -> int:
-        """Delete up to 10,000 ids. Return the first version that lacks them."""
-        return self._change(region, to_json({"delete": as_names(ids)}, "ids"))
+    def delete(
+        self, region: str, ids: str | Iterable[str], *, unless_written_since: int | None = None
+    ) -> Written:
+        """Delete up to 10,000 ids, all or none. The rest is as for `upsert`."""
+        return self._change(region, "delete", to_json(as_names(ids), "ids"), unless_written_since)
 
     def record(self, region: str, id: str) -> Original:
         record = self._http.call("GET", _path("regions", region, "records", id))
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
 
     def records(self, region: str, filter: Mapping[str, Any] | None = None) -> Iterator[Listed]:
-        """The records that match, each once. A loop may delete or patch them as it goes."""
+        """The records that match, each once. A loop may delete or patch them as it goes.
+
+        Give those writes `unless_written_since`, or they may end a tablet's later correction.
+        """
         path, after = _path("regions", region, "list"), None
         while True:
             page = self._http.call("POST", path, filter=filter, after=after, limit=_LIST_PAGE)
@@ -665,10 +690,13 @@ class Cloud:
         """Nodes, regions, epochs and devices."""
         return self._http.call_for("nodes", "GET", "status")
 
-    def _change(self, region: str, body: bytes) -> int:
-        return int(
-            self._http.call_with("POST", _path("regions", region, "changes"), body)["version"]
-        )
+    def _change(self, region: str, kind: str, items: bytes, since: int | None) -> Written:
+        condition = b"" if since is None else b',"unless_written_since":%d' % since
+        body = b'{"%b":%b%b}' % (kind.encode(), items, condition)
+        answer = self._http.call_with("POST", _path("regions", region, "changes"), body)
+        written = Written(answer["version"])
+        written.left_out = answer.get("left_out", [])
+        return written
 
 
 def _query(

@@ -36,6 +36,19 @@ pub struct Changes {
     /// Ids to delete.
     #[serde(deserialize_with = "null_as_empty")]
     pub delete: Vec<String>,
+    /// Leaves out the ids that have been written since this version, or have a live held capture.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unless_written_since: Option<u64>,
+}
+
+/// The answer to [`Changes`], once they are durable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changed {
+    /// The first version that has them.
+    pub version: u64,
+    /// The ids that [`Changes::unless_written_since`] has left as they were.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<String>,
 }
 
 /// Replaces a record's payload, and keeps its vector.

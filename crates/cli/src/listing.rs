@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cellsync::Filter;
-use cellsync_cloud::Client;
-use cellsync_cloud::api::{self, Changes, IdState, ListedRecord, Lookup};
+use cellsync_cloud::api::{self, Changed, Changes, IdState, ListedRecord, Lookup};
+use cellsync_cloud::{Client, ClientError};
 use cellsync_server::MAX_RECORDS;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -40,17 +40,20 @@ impl List {
     }
 }
 
+/// It gives the version of the first page.
 async fn visit_matches(
     cloud: &Client,
     region: &str,
     filter: Option<Filter>,
     mut visit: impl FnMut(ListedRecord) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
     let mut asked = api::List { filter, after: None, limit: Some(MAX_RECORDS) };
+    let mut version = u64::MAX;
     loop {
         let page = ask(cloud.list(region, &asked)).await?;
+        version = version.min(page.version);
         page.records.into_iter().try_for_each(&mut visit)?;
-        let Some(next) = page.next else { return Ok(()) };
+        let Some(next) = page.next else { return Ok(version) };
         asked.after = Some(next);
     }
 }
@@ -71,7 +74,8 @@ pub struct Delete {
     /// Lines of `cellsync list`, or any JSON Lines with `id`
     #[arg(long, group = "which")]
     file: Option<PathBuf>,
-    /// The records that match now, such as '{"manual": "ups-3"}'; held captures aren't records
+    /// The records that match, such as '{"manual": "ups-3"}', but for those that are written
+    /// meanwhile or have a held capture
     #[arg(long, value_name = "JSON", value_parser = parse_filter, group = "which")]
     filter: Option<Filter>,
     /// Delete them without asking; without it and a terminal, nothing is deleted
@@ -94,52 +98,74 @@ impl Delete {
         if let Some(file) = file {
             ids.extend(read_lines(&file)?.into_iter().map(|Line { id }| id));
         }
-        let before = ask(cloud.region(&region)).await?;
-        let ids = match filter {
-            Some(filter) => matching_ids(&cloud, &region, filter).await?,
-            None => live_ids(&cloud, &region, ids).await?,
+        let (ids, listed_at) = match filter {
+            Some(filter) => {
+                let (ids, version) = matching_ids(&cloud, &region, filter).await?;
+                (ids, Some(version))
+            }
+            None => (Vec::from_iter(BTreeSet::from_iter(ids)), None),
         };
-        let (count, all) = (ids.len(), before.count);
+        let count = ids.len();
         if count == 0 {
             return print("there is nothing to delete");
         }
-        note(format_args!("this would delete {count} from {region}, which has {all} records"));
+        let size = match ask(cloud.region(&region)).await {
+            // A restore may have lost it, and its tablets would send their captures again.
+            Err(ClientError::Refused { status, .. }) if status == 404 => "doesn't exist".into(),
+            found => {
+                let all = found?.count;
+                if listed_at.is_none() {
+                    note_absent(&cloud, &region, &ids).await?;
+                }
+                format!("has {all} records")
+            }
+        };
+        note(format_args!("this would delete {count} from {region}, which {size}"));
         ensure!(yes || block_in_place(is_confirmed)?, "nothing was deleted: --yes deletes them");
-        let mut version = before.version;
-        for (done, ids) in (0..).step_by(MAX_RECORDS).zip(ids.chunks(MAX_RECORDS)) {
-            let written = ask(cloud.change(&region, &Changes::deletes(ids.into()))).await;
-            version = written.with_context(|| format!("stopped after {done} of {count}"))?;
+        let (mut versions, mut deleted) = (Vec::new(), 0);
+        for ids in ids.chunks(MAX_RECORDS) {
+            let changes =
+                Changes { unless_written_since: listed_at, ..Changes::deletes(ids.into()) };
+            let changed = ask(cloud.change_in_part(&region, &changes)).await;
+            let Changed { version, left_out } =
+                changed.with_context(|| format!("stopped after {deleted} of {count}"))?;
+            for id in &left_out {
+                note(format_args!("left {id:?}: it was written meanwhile, or has a held capture"));
+            }
+            deleted += ids.len() - left_out.len();
+            versions.push(version);
         }
-        let undo = before.version;
-        print(format_args!("deleted {count} at version {version}; version {undo} has them"))
+        let (undo, version) = (versions[0] - 1, versions[versions.len() - 1]);
+        print(format_args!("deleted {deleted} at version {version}; version {undo} has them"))
     }
 }
 
-async fn matching_ids(cloud: &Client, region: &str, filter: Filter) -> Result<Vec<String>> {
-    ensure!(!filter.is_empty(), "the filter has no condition, so it would delete every record");
+/// The ids of the records that match, and a version that is no later than any of their pages.
+async fn matching_ids(cloud: &Client, region: &str, filter: Filter) -> Result<(Vec<String>, u64)> {
+    ensure!(filter.names_a_field(), "the filter has no condition, so it would delete every record");
     let mut ids = Vec::new();
     let keep = |record: ListedRecord| {
         ids.push(record.id);
         Ok(())
     };
-    visit_matches(cloud, region, Some(filter), keep).await?;
-    Ok(ids)
+    let version = visit_matches(cloud, region, Some(filter), keep).await?;
+    Ok((ids, version))
 }
 
-/// Those of `ids` that name a record or a held capture. It reports the others, which may be typos.
-async fn live_ids(cloud: &Client, region: &str, ids: Vec<String>) -> Result<Vec<String>> {
-    let (ids, mut live, mut absent) = (Vec::from_iter(BTreeSet::from_iter(ids)), vec![], vec![]);
+/// Reports those of `ids` that the cloud lacks, which may be typos. They must be deleted all the same,
+/// as a tablet may have them or send them later.
+async fn note_absent(cloud: &Client, region: &str, ids: &[String]) -> Result<()> {
+    let mut absent = Vec::new();
     for ids in ids.chunks(MAX_RECORDS) {
         let asked = Lookup { ids: ids.into(), writes: false };
-        for report in ask(cloud.lookup(region, &asked)).await?.ids {
-            let is_live = matches!(report.state, IdState::Held | IdState::Record);
-            if is_live { &mut live } else { &mut absent }.push(report.id);
-        }
+        let reports = ask(cloud.lookup(region, &asked)).await?.ids.into_iter();
+        let unknown = reports.filter(|it| !matches!(it.state, IdState::Held | IdState::Record));
+        absent.extend(unknown.map(|it| it.id));
     }
     if let Some(first) = absent.first() {
         note(format_args!("{region} lacks {} of the ids, such as {first:?}", absent.len()));
     }
-    Ok(live)
+    Ok(())
 }
 
 fn is_confirmed() -> Result<bool> {

@@ -1,5 +1,6 @@
 //! The back office's commands: the captures feed, promotion, lookups, patches and rollback.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::mem;
 use std::path::{Path, PathBuf};
@@ -145,18 +146,31 @@ impl Promote {
         }
         let Promote { region, ids, orders, file, cursor, cloud } = self;
         let named = |captures| api::Promote { captures: Some(captures), ..api::Promote::default() };
-        let asked = if let Some(file) = file {
+        let requests = if let Some(file) = file {
             let lines = read_lines(&file)?.into_iter();
-            named(lines.map(|Line { id, order }| CaptureName { id, order }).collect())
+            let names = Vec::from_iter(lines.map(|Line { id, order }| CaptureName { id, order }));
+            let starts = (0..names.len().max(1)).step_by(MAX_RECORDS);
+            starts.map(|at| named(names[at..names.len().min(at + MAX_RECORDS)].into())).collect()
         } else if orders.is_empty() {
-            api::Promote { captures: None, ids: Some(ids), cursor }
+            vec![api::Promote { captures: None, ids: Some(ids), cursor }]
         } else {
             anyhow::ensure!(orders.len() == ids.len(), "give one --order for each id");
-            named(
-                ids.into_iter().zip(orders).map(|(id, order)| CaptureName { id, order }).collect(),
-            )
+            let names = ids.into_iter().zip(orders).map(|(id, order)| CaptureName { id, order });
+            vec![named(names.collect())]
         };
-        print_json(&waiting("promoting", cloud.client()?.promote_with(&region, &asked)).await?)
+        let (cloud, mut version) = (cloud.client()?, 0);
+        let (mut promoted, mut skipped) = (Vec::new(), Vec::new());
+        for asked in requests {
+            let answer = waiting("promoting", cloud.promote_with(&region, &asked)).await;
+            let answer = answer.with_context(|| format!("stopped after {}", promoted.len()))?;
+            version = answer.version;
+            promoted.extend(answer.promoted);
+            skipped.extend(answer.skipped);
+        }
+        // An id's captures may be in several requests, of which only one has the live one.
+        let mut listed = BTreeSet::from_iter(promoted.clone());
+        skipped.retain(|id| listed.insert(id.clone()));
+        print_json(&api::Promoted { version, promoted, skipped })
     }
 }
 

@@ -139,7 +139,8 @@ fn parts_that_share_only_a_cloud_find_their_captures_behind_its_gateways() {
         node
     };
     assert!(on_bucket(0, "init").status().unwrap().success());
-    let nodes = [0, 1].map(|index| serve(on_bucket(index, &format!("cloud --cache cache-{index}"))));
+    let nodes =
+        [0, 1].map(|index| serve(on_bucket(index, &format!("cloud --cache cache-{index}"))));
     let flags = format!(
         "fleet load --cloud {},{} --stand-in {keepers} --gateway {},{} --clients 10 --regions 2 --captures 200 \
         --dim 128 --kbps 1000 --vectors 1000 --changes 100 --delay-ms 10 --memory-mb 0 --tablets 1",

@@ -24,6 +24,8 @@ pub struct Batch {
     pub(super) has_upserts: bool,
     /// Whether it may make a deleted region exist again. Otherwise it is stale there.
     pub may_revive: bool,
+    /// With this version, it is [conditional](super::conditional).
+    pub unless_written_since: Option<u64>,
     /// How many changes it has.
     pub count: usize,
     /// The ids that it patches, in order.
@@ -60,6 +62,7 @@ impl From<Stored> for Batch {
             times: devices.into_iter().map(|it| (it.into(), KnownTime::default())).collect(),
             captures: captures.map(|(_, (id, is_upsert))| (id.clone(), is_upsert)).collect(),
             kept: None,
+            unless_written_since: None,
             bytes: bytes.expect("writing to memory can't fail").into(),
             has_upserts: !stored.upserts.is_empty(),
             may_revive: !stored.upserts.is_empty(),
@@ -97,7 +100,8 @@ impl Batch {
         }
         let upserts = changes.upsert.into_iter().map(|r| (r.id, r.payload.0, r.vector.0));
         let patches = changes.patch.into_iter().map(|patch| (patch.id, patch.payload.0)).collect();
-        Ok(Stored { upserts: upserts.collect(), deletes: changes.delete, patches }.into())
+        let stored = Stored { upserts: upserts.collect(), deletes: changes.delete, patches };
+        Ok(Batch { unless_written_since: changes.unless_written_since, ..stored.into() })
     }
 
     /// Upserts of records that were checked when they were first logged.
@@ -123,6 +127,18 @@ impl Batch {
             }
         }
         stored.into()
+    }
+
+    /// Its changes of these `ids`, for a region that exists.
+    pub(super) fn only(&self, ids: &BTreeSet<String>) -> Result<Batch> {
+        let kept = self.changes()?.filter(|change| change.id().is_some_and(|id| ids.contains(id)));
+        let mut batch = Batch::of_changes(kept.collect());
+        batch.times.iter_mut().for_each(|(device, time)| *time = self.times[device].clone());
+        Ok(Batch { may_revive: false, ..batch })
+    }
+
+    pub fn ids(&self) -> Result<Vec<String>> {
+        Ok(self.changes()?.filter_map(|change| change.id().map(String::from)).collect())
     }
 
     /// Gives its writes the timestamps that they had before, in place of new ones.

@@ -250,8 +250,8 @@ impl Region {
             }
             let change;
             let writes = match &group[..] {
-                [(Write::Promote(promotion), _)] => {
-                    change = Box::pin(promotion.after(&head)).await?;
+                [(Write::Pending(pending), _)] => {
+                    change = pending.after(&head).await?;
                     vec![&change]
                 }
                 group => Vec::from_iter(group.iter().map(|(write, _)| write)),

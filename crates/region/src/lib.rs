@@ -17,6 +17,7 @@ mod bodies;
 pub mod caller;
 pub mod carried;
 mod commit;
+mod conditional;
 mod conflicts;
 mod entry;
 mod exactly_once;

@@ -64,8 +64,15 @@ pub trait PublishedIds: Send + Sync {
     ) -> Result<Vec<String>>;
 }
 
+/// A change whose ids depend on the slots that come before its own.
+#[async_trait::async_trait]
+pub trait PendingChange: Send + Sync {
+    /// The change that it comes to directly after `head`.
+    async fn after(&self, head: &Head) -> Result<Write>;
+}
+
 /// A promotion that waits for its commit.
-pub struct PendingPromotion {
+struct PendingPromotion {
     replay: Replay,
     ticket: Ticket,
     ids: BTreeSet<String>,
@@ -75,9 +82,9 @@ pub struct PendingPromotion {
     found: Found,
 }
 
-impl PendingPromotion {
-    /// The change that it comes to directly after `head`.
-    pub(super) async fn after(&self, head: &Head) -> Result<Write> {
+#[async_trait::async_trait]
+impl PendingChange for PendingPromotion {
+    async fn after(&self, head: &Head) -> Result<Write> {
         if head.slot < self.checked_slot {
             return Err(Error::Unavailable("the store has lost the end of a log".into()));
         }
@@ -148,14 +155,14 @@ impl Replay {
         let reach = Reach::of(&head, cursor);
         let pending =
             PendingPromotion { replay, ticket, ids: capture_ids(&ids), reach, checked_slot, found };
-        let head = self.region.submit(Write::Promote(Box::new(pending))).await?.head;
+        let head = self.region.submit(Write::Pending(Box::new(pending))).await?.head;
 
         // From the log, because an earlier copy of the request may be what took effect.
         let answered = head.state.answered(ticket.request).ok_or_else(forgotten)?;
         self.promotion_in(answered.slot, answered.version, ids).await
     }
 
-    /// The answer to a promotion of `ids` that was logged in `slot`, and made `version`.
+    /// The answer to a promotion or a [conditional change](super::conditional) of `ids` that was logged in `slot`, and made `version`.
     pub async fn promotion_in(
         &self,
         slot: u64,
@@ -250,5 +257,5 @@ pub(super) fn capture_ids(ids: &[String]) -> BTreeSet<String> {
 }
 
 fn forgotten() -> Error {
-    Error::Unavailable("the promotion's outcome is no longer known".into())
+    Error::Unavailable("the write's outcome is no longer known".into())
 }

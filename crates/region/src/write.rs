@@ -8,7 +8,7 @@ use cellsync_store::log::Body;
 use cellsync_store::{Error, Result};
 use futures::future::BoxFuture;
 
-use super::promote::PendingPromotion;
+use super::promote::PendingChange;
 use super::streams::Archive;
 use super::timestamps::{KnownTimes, Sweep};
 use super::{Batch, Cursor, DeviceWrite, Head, Op, RegionState, Resend, Timestamps};
@@ -73,7 +73,7 @@ pub enum Write {
         floor: u64,
     },
     /// A commit makes a change of it.
-    Promote(Box<PendingPromotion>),
+    Pending(Box<dyn PendingChange>),
     /// It is stale if the feed no longer has exactly the `captures` that were checked.
     Delete {
         ticket: Ticket,
@@ -116,7 +116,7 @@ impl Write {
                 | Write::Rollback { .. }
                 | Write::Epoch(_)
                 | Write::Restore { .. }
-                | Write::Promote(_)
+                | Write::Pending(_)
                 | Write::Delete { .. }
         )
     }
@@ -234,7 +234,7 @@ impl Write {
             Write::Acknowledge(cursor) => return Ok(Decision::Acknowledge(*cursor)),
             Write::Fence { period, .. } if *period <= state.uploads_fence => return Ok(nothing),
             &Write::Fence { period, floor } => Op::Fence { period, floor },
-            Write::Promote(_) => unreachable!("its commit has made a change of it"),
+            Write::Pending(_) => unreachable!("its commit has made a change of it"),
             Write::Delete { .. } if state.is_deleted() => return Ok(nothing),
             Write::Delete { captures, .. } if state.captures != *captures => {
                 return Ok(Decision::Stale);

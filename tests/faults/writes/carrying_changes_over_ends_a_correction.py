@@ -18,13 +18,15 @@ def records(node):
 
 
 def carry_over(old, new, while_embedding=lambda: None):
+    seen = new.call("GET", "/v1/regions/north")["version"]
     wanted, held = records(old), records(new)
     own = {id_ for id_, payload in held.items() if payload.get("new_model")}
     changed = {id_: it for id_, it in wanted.items() if id_ not in own and held.get(id_) != it}
     while_embedding()
     upserts = [{"id": id_, "vector": vectors(1)[0], "payload": it} for id_, it in changed.items()]
     if upserts or held.keys() - wanted.keys() - own:
-        new.change("north", upsert=upserts, delete=sorted(held.keys() - wanted.keys() - own))
+        gone = sorted(held.keys() - wanted.keys() - own)
+        new.change("north", upsert=upserts, delete=gone, unless_written_since=seen)
 
 
 def main(rig, _):

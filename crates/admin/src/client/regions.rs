@@ -32,8 +32,12 @@ impl Client {
 
     /// Writes to a region, and returns the first version that has the changes.
     pub async fn change(&self, region: &str, changes: &Changes) -> Result<u64> {
-        let written: Written = self.post(&region_path(region, "/changes"), changes).await?;
-        Ok(written.version)
+        Ok(self.change_in_part(region, changes).await?.version)
+    }
+
+    /// The same, with the ids that [`Changes::unless_written_since`] has left out.
+    pub async fn change_in_part(&self, region: &str, changes: &Changes) -> Result<Changed> {
+        self.post(&region_path(region, "/changes"), changes).await
     }
 
     /// Up to `limit` of a region's confirmed adds, from the start or after a cursor.

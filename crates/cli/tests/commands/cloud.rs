@@ -90,7 +90,8 @@ fn settings_change_only_where_they_are_given() {
     site.run("collection --metric l2 --model mini");
     site.refuses("collection --dtype f16", &["f16", "l2", "use f32"]);
     site.run("collection --metric dot");
-    let collection = json!({"dim": 8, "metric": "dot", "model": "mini", "dtype": "f16", "captures": "share"});
+    let collection =
+        json!({"dim": 8, "metric": "dot", "model": "mini", "dtype": "f16", "captures": "share"});
     assert_eq!(shown("collection --dim 8 --dtype f16"), collection);
     assert_eq!(site.cloud().get("/v1/collection"), collection);
 

@@ -167,8 +167,15 @@ async fn assign(
             destinations.extend(device.regions.iter().filter(|region| !old.reads(region)));
         }
     }
-    for region in given.difference(&destinations) {
+    let mut new_names = BTreeMap::new();
+    for &region in given.difference(&destinations) {
         cloud.check_spelling(checked, region).await?;
+        if !checked.regions.contains(region)
+            && !checked.is_given_to_a_tablet(region)
+            && let Some(other) = new_names.insert(region.to_ascii_lowercase(), region)
+        {
+            return Err(crate::node::misspelt(region, other));
+        }
     }
     for region in &given {
         cloud.call_off_deletion(checked, region, attempt.ticket.author).await?;

@@ -7,7 +7,7 @@ use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
-use cellsync_admin::{Action, Changes, Record, RegionInfo, RegionSettings, Written};
+use cellsync_admin::{Action, Changed, Changes, Record, RegionInfo, RegionSettings};
 use cellsync_codec::Space;
 use cellsync_index::HitPage;
 use cellsync_protocol::Manifest;
@@ -145,7 +145,7 @@ pub(super) async fn change(
     RegionName(region): RegionName,
     repeats: Repeats,
     body: Body,
-) -> Answer<Json<Written>> {
+) -> Answer<Json<Changed>> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let (seed, control) =
         (cloud.collection_seed(access.control()).await?, access.control().clone());
@@ -169,12 +169,19 @@ pub(super) async fn change(
         Ok((Batch::new(changes, space.as_ref()), draft, once))
     };
     let (batch, draft, once) = cloud.compute(check).await?;
-    let change = async |Attempt { ticket, earlier, .. }| match earlier {
-        Some(done) => Ok(done.version),
-        None => cloud.change(access.control(), &region, draft.as_ref(), ticket, batch?).await,
+    let change = async |Attempt { ticket, earlier, .. }| {
+        let conditional = batch.as_ref().ok().filter(|it| it.unless_written_since.is_some());
+        let (ids, control) = (conditional.map(Batch::ids).transpose()?, access.control());
+        let version = match earlier {
+            Some(done) => done.version,
+            None => cloud.change(control, &region, draft.as_ref(), ticket, batch?).await?,
+        };
+        let Some(ids) = ids else { return Ok(Changed { version, left_out: Vec::new() }) };
+        let left_out = Box::pin(cloud.left_out(&region, version, ids)).await?;
+        Ok(Changed { version, left_out })
     };
     let once = Once { scope: Scope::Region(&region), ..once };
-    Ok(Json(Written { version: cloud.once_unkept(once, change).await? }))
+    Ok(Json(cloud.once_unkept(once, change).await?))
 }
 
 pub(super) async fn record(

@@ -1,6 +1,6 @@
 //! Everything that one node holds, and how the collection and its regions come to exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -141,8 +141,8 @@ impl Cloud {
         Err(Error::no_region(name))
     }
 
-    /// Refuses a new region's name if only its case tells it from a region's. It is most likely
-    /// mistyped, and the new region would share the captures that the other holds.
+    /// Refuses a new region's name if only its case tells it from a region's, or from one that a tablet
+    /// has been given. It is most likely mistyped, and its captures would miss the other's review.
     ///
     /// A name that a tablet has been given isn't new, as that tablet's captures must be taken.
     pub async fn check_spelling(&self, control: &Control, name: &str) -> Result<()> {
@@ -151,15 +151,16 @@ impl Cloud {
                 && !self.region(name).log().refresh().await?.state.is_deleted())
         };
         let is_twin = |other: &&String| *other != name && other.eq_ignore_ascii_case(name);
-        for other in Vec::from_iter(control.regions.iter().filter(is_twin).cloned()) {
+        let is_new = !control.regions.contains(name);
+        let given = control.devices.values().take_while(|_| is_new).flat_map(|it| &it.regions);
+        let twins =
+            BTreeSet::from_iter(control.regions.iter().chain(given).filter(is_twin).cloned());
+        for other in twins {
             if exists(name).await? || control.is_given_to_a_tablet(name) {
                 break;
             }
-            if exists(&other).await? {
-                return Err(Error::Conflict(format!(
-                    "there is no region {name}, but there is {other}: spell it so, or choose a \
-                     name that differs by more than case"
-                )));
+            if exists(&other).await? || control.is_given_to_a_tablet(&other) {
+                return Err(misspelt(name, &other));
             }
         }
         Ok(())
@@ -216,4 +217,12 @@ impl Cloud {
         }
         Ok(Digest(self.context.host.random()))
     }
+}
+
+/// The refusal of a new region's `name` that only its case tells from `other`.
+pub(crate) fn misspelt(name: &str, other: &str) -> Error {
+    Error::Conflict(format!(
+        "there is no region {name}, but there is {other}: spell it so, or choose a name that \
+         differs by more than case"
+    ))
 }

@@ -39,13 +39,13 @@ use std::sync::Arc;
 
 pub(crate) use backup::{Reading, back_up, check_expects_no_writes, check_first_run_finished};
 pub(crate) use cache::work_dir;
-use cellsync_admin::{Restore, Restored};
 use cellsync_admin::CaptureMode;
+use cellsync_admin::{Restore, Restored};
 use cellsync_host::{Host, Lock};
 use cellsync_server::Key;
 use cellsync_store::context::Context;
 pub(crate) use closure::Revokee;
-pub(crate) use cloud::Cloud;
+pub(crate) use cloud::{Cloud, misspelt};
 pub(crate) use device_writes::RegionReport;
 use futures::FutureExt;
 pub(crate) use jobs::Command;

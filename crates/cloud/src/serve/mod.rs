@@ -171,8 +171,16 @@ pub async fn serve(
     let peers = Arc::new(peers.map_err(Error::Invalid)?);
 
     let url = url.as_str().trim_end_matches('/').to_owned();
-    let parts =
-        NodeParts { store, host, cache: cache.clone(), url: url.clone(), admin_key, peers, tuning, first_captures: FIRST_CAPTURES };
+    let parts = NodeParts {
+        store,
+        host,
+        cache: cache.clone(),
+        url: url.clone(),
+        admin_key,
+        peers,
+        tuning,
+        first_captures: FIRST_CAPTURES,
+    };
     let starter = Starter { parts, store: before_start, bucket };
     let node = starter.start(has_cloud).await?;
     cache::close_to_others(&cache);
@@ -219,7 +227,9 @@ fn check_clock_is_set(host: &Host) -> Result<()> {
 
 /// Opening such a store would create it.
 fn is_absent_folder(location: &str) -> Result<bool> {
-    Ok(matches!(Location::parse(location)?, Location::Folder(path) if matches!(path.try_exists(), Ok(false))))
+    Ok(
+        matches!(Location::parse(location)?, Location::Folder(path) if matches!(path.try_exists(), Ok(false))),
+    )
 }
 
 /// Ends `background` at the `shutdown`. It fails if that task ends first, as no node may serve without it.

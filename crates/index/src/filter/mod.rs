@@ -143,6 +143,13 @@ impl Filter {
         self.source.is_none() && self.owner.is_none()
     }
 
+    /// Whether it tests a field. If not, it takes every record or none, as `{"$and": []}` does.
+    pub fn names_a_field(&self) -> bool {
+        let mut has_condition = false;
+        self.expression.for_each_condition(&mut |_| has_condition = true);
+        has_condition
+    }
+
     /// Whether a payload, as JSON text or empty for none, meets every condition on payloads.
     pub fn matches(&self, payload: &str) -> bool {
         self.source.is_none() || self.expression.accepts(&Payload::parse(payload))

@@ -122,7 +122,7 @@ impl FileStore {
         let Some(bytes) = self.store.get(&shelf.path(region, name)).await? else { return Ok(None) };
         match FileName::of(&bytes) == name {
             true => Ok(Some(bytes)),
-            false => Err(Error::Damaged(format!(
+            false => Err(Error::damaged(format!(
                 "the file {name} of {region} is damaged in the store: put it again, or delete it"
             ))),
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cellsync_admin::{ImportPart, ImportPreview};
 use cellsync_codec::{MAX_ID_BYTES, Space};
 use cellsync_protocol::{Digest, check_id, check_payload};
-use cellsync_store::{Error, Result};
+use cellsync_store::{Error, Fault, Result};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -126,7 +126,13 @@ impl Parts {
     ) -> Result<Option<Vec<Staged>>> {
         match self.load(snapshot, parts).await? {
             None if snapshot.accepts(parts) => {
-                Err(Error::Gone(format!("{} lacks a part of an import", self.folder)))
+                let fault = Fault::from(format!("{} lacks a part of an import", self.folder));
+                for path in parts.iter().map(|&part| self.path(part)) {
+                    if self.blobs.context.store.size(&path).await?.is_none() {
+                        return Err(Error::Gone(fault.blaming(path)));
+                    }
+                }
+                Err(Error::Gone(fault))
             }
             staged => Ok(staged),
         }

@@ -94,7 +94,7 @@ impl Publication {
     pub(super) async fn pack(&self, digest: Digest) -> Result<Bytes> {
         let (store, path) = (&self.shared.context.store, self.pack_path(digest));
         let load = async {
-            let gone = || Error::Gone(format!("the pack {digest} is no longer kept"));
+            let gone = || Error::gone(format!("the pack {digest} is no longer kept"));
             let pack = store.get(&path).await?.ok_or_else(gone)?;
             if Digest::of(&pack) != digest {
                 // A later poll makes it again.

@@ -149,7 +149,7 @@ pub fn points_of(space: &Space, originals: &[Entry]) -> Result<Vec<f32>> {
 /// Writes the point of an encoded [`Original`].
 pub fn project(space: &Space, original: &[u8], point: &mut [f32]) -> Result<()> {
     let Original { id, vector, .. } = decode(original)?;
-    let unusable = |error| Error::Damaged(format!("the stored record {id:?} is unusable: {error}"));
+    let unusable = |error| Error::damaged(format!("the stored record {id:?} is unusable: {error}"));
     space.project(&floats(vector), point).map_err(unusable)
 }
 

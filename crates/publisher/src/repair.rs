@@ -218,7 +218,7 @@ impl Publication {
 
 /// The error for damage that nothing in the store can mend.
 pub(super) fn needs_backup(cause: &str) -> Error {
-    Error::Damaged(format!("{cause}: put that object back from a backup"))
+    Error::damaged(format!("{cause}: put that object back from a backup"))
 }
 
 /// Whether one of the `commits` that follow `parent` makes a version and changes nothing.

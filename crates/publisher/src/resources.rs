@@ -424,5 +424,5 @@ fn members_of(cell: Cell, entries: &[Entry]) -> Result<Vec<(Member, Record<'_>)>
 }
 
 fn not_kept(version: u64) -> Error {
-    Error::Gone(format!("version {version} is not kept"))
+    Error::gone(format!("version {version} is not kept"))
 }

@@ -285,7 +285,7 @@ pub fn replica_error(error: cellsync_replica::Error) -> Error {
         cellsync_replica::Error::Source(error) => {
             error.downcast().map_or_else(broken, |error| *error)
         }
-        cellsync_replica::Error::Gone => Error::Gone(error.to_string()),
+        cellsync_replica::Error::Gone => Error::gone(error.to_string()),
         error => broken(error),
     }
 }

@@ -7,7 +7,7 @@ use cellsync_codec::{AnchorId, CellSum, Space};
 use cellsync_protocol::{Pack, content_digest, open};
 use cellsync_region::history::{Change, History, LoggedChange};
 use cellsync_store::log::Slot;
-use cellsync_store::{Error, Result};
+use cellsync_store::{Error, Fault, Result};
 use parking_lot::Mutex;
 
 use super::Publication;
@@ -31,7 +31,7 @@ impl Tally {
 
 impl Publication {
     /// Reads all that is published, and lists what is wrong with it.
-    pub async fn verify(&self) -> Result<Vec<String>> {
+    pub async fn verify(&self) -> Result<Vec<Fault>> {
         let (blobs, mut earlier_fault) = (&self.blobs.uncached(), None);
         let check = async {
             earlier_fault = self.verify_chain(blobs).await?;
@@ -44,12 +44,13 @@ impl Publication {
         };
         let mut faults = match check.await {
             Err(Error::Damaged(fault)) => vec![fault],
-            faults => faults?.into_iter().map(String::from).collect(),
+            faults => faults?.into_iter().map(Fault::from).collect(),
         };
         if faults.is_empty() {
             faults.extend(earlier_fault);
         }
-        Ok(faults.iter().map(|fault| format!("region {}: {fault}", self.name)).collect())
+        let in_region = |fault: &str| format!("region {}: {fault}", self.name);
+        Ok(faults.into_iter().map(|fault| fault.reworded(in_region)).collect())
     }
 
     /// Reads the snapshots from the number `first` on, and what they have that the one before lacks.
@@ -74,7 +75,7 @@ impl Publication {
     }
 
     /// Checks the chain, and returns the first fault in what the newest snapshot does without.
-    async fn verify_chain(&self, blobs: &Blobs) -> Result<Option<String>> {
+    async fn verify_chain(&self, blobs: &Blobs) -> Result<Option<Fault>> {
         let newest = self.refresh().await?;
         let runs = newest.every_tree().into_values().flat_map(Tree::runs);
         let seen =
@@ -93,7 +94,8 @@ impl Publication {
             }
         };
         let verified = self.chain.verify_with(|_| Vec::new(), check).await.map(drop);
-        let in_blobs = fault.get().map(|fault| format!("in an earlier version, {fault}"));
+        let in_earlier = |fault: &str| format!("in an earlier version, {fault}");
+        let in_blobs = fault.get().map(|fault| fault.clone().reworded(in_earlier));
         Ok(self.chain.passed_over(verified).await?.or(in_blobs))
     }
 
@@ -102,7 +104,7 @@ impl Publication {
         let check = |snapshot: Latest| async move {
             let mut slot = snapshot.slot;
             if slot < last && slot + 1 < history.floor().await? {
-                return Err(Error::Gone(format!(
+                return Err(Error::gone(format!(
                     "{} lacks what was published from slots that its log no longer has",
                     self.folder
                 )));
@@ -114,7 +116,9 @@ impl Publication {
                     commits.into_iter().flat_map(|commit| commit.changes)
                 {
                     if let Some(cause) = self.damage_for(&snapshot, &change, history).await? {
-                        return Err(Error::Gone(format!("a rollback can't be made: {cause}")));
+                        let in_rollback =
+                            |cause: &str| format!("a rollback can't be made: {cause}");
+                        return Err(Error::Gone(cause.reworded(in_rollback)));
                     }
                     let Change::Import { parts, .. } = change else { continue };
                     self.parts.read_logged(&snapshot, &parts).await?;

@@ -143,7 +143,7 @@ impl Region {
         if published > self.seen().await?.slot {
             let (name, logged) = (self.folder.filename().unwrap_or(""), self.head().await?.slot);
             if published > logged {
-                return Err(Error::Damaged(format!(
+                return Err(Error::damaged(format!(
                     "{name} has published slot {published}, but its log ends at {logged}"
                 )));
             }

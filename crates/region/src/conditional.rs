@@ -63,7 +63,7 @@ impl Replay {
             self.region.check_version(&head, version).await?;
             let first = self.region.slot_leaving(&head, version).await?;
             if self.slot(first).await?.entry.version > version {
-                return Err(Error::Gone(format!(
+                return Err(Error::gone(format!(
                     "the writes since version {version} have expired"
                 )));
             }

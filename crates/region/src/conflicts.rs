@@ -11,7 +11,7 @@ use cellsync_admin::WriteKind;
 use cellsync_protocol::v2::{Timestamp, WriteId};
 use cellsync_protocol::{Digest, StreamId};
 use cellsync_store::log::Slot;
-use cellsync_store::{Error, Result, leading_number};
+use cellsync_store::{Error, Fault, Result, leading_number};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -199,7 +199,7 @@ impl Region {
     }
 
     /// Each stored conflict, or its fault.
-    async fn stored_conflicts(&self) -> Result<Vec<std::result::Result<Conflict, String>>> {
+    async fn stored_conflicts(&self) -> Result<Vec<std::result::Result<Conflict, Fault>>> {
         let store = &self.context.store;
         let read = |path: Path| async move {
             match store.get_value(&path).await {
@@ -214,7 +214,7 @@ impl Region {
     }
 
     /// The faults of the stored conflicts.
-    pub async fn verify_conflicts(&self) -> Result<Vec<String>> {
+    pub async fn verify_conflicts(&self) -> Result<Vec<Fault>> {
         Ok(self
             .stored_conflicts()
             .await?
@@ -243,7 +243,7 @@ impl Region {
                 Ok(it) if own.contains(&it.write) || !slots.contains(&it.slot) => {}
                 Ok(it) if it.slot < first_salvaged => self.store_conflict(&it).await?,
                 Ok(it) => self.store_conflict(&Conflict { slot: end, ..it }).await?,
-                Err(fault) => faults.push(fault),
+                Err(fault) => faults.push(fault.into()),
             }
         }
         Ok(faults)

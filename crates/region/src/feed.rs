@@ -207,7 +207,7 @@ impl Replay {
             _ if slot.number == cursor.slot && !cursor.is_in(&slot, head) => Err(lost()),
             // Its own slot is gone, but it can't have passed captures that came after that one.
             _ if slot.number > cursor.slot && cursor.passed > kept_from => Err(lost()),
-            _ if cursor.passed < kept_from => Err(Error::Gone(format!(
+            _ if cursor.passed < kept_from => Err(Error::gone(format!(
                 "{} captures after the cursor have expired or were deleted; read from the start",
                 kept_from - cursor.passed
             ))),
@@ -330,7 +330,7 @@ impl UploadedRun<'_> {
 /// Has an `error` say how a reader gets past the captures at these `places` after its cursor.
 fn with_way_past(error: Error, Range { start, end }: Range<u64>) -> Error {
     let Error::Damaged(fault) = error else { return error };
-    Error::Damaged(format!(
+    Error::damaged(format!(
         "{fault}. Copy that from a backup, or else read the {start} captures before it with `limit`, \
          and go on with `skip={end}`"
     ))

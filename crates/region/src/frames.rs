@@ -36,5 +36,5 @@ pub(super) fn split_frame(body: &mut Bytes) -> Result<(Frame, Bytes)> {
 }
 
 pub(super) fn unreadable(error: WireError) -> Error {
-    Error::Damaged(format!("a logged frame is unreadable: {error}"))
+    Error::damaged(format!("a logged frame is unreadable: {error}"))
 }

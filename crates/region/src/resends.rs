@@ -249,7 +249,7 @@ impl Replay {
             let (later, sent) = match search.await.map_err(overtaken) {
                 // Damage to an earlier slot must not keep the only copy of a capture from the cloud.
                 Err(Error::Damaged(fault)) => {
-                    tracing::error!(device, fault, "a resend may undo a write that can't be read");
+                    tracing::error!(device, %fault, "a resend may undo a write that can't be read");
                     Default::default()
                 }
                 found => found?,

@@ -26,7 +26,7 @@ impl Region {
         let low = self.slot_leaving(head, version).await?;
         let entry = &self.log.read(low, low).await?[0].entry;
         if low <= deleted_slot {
-            return Err(Error::Gone(format!("version {version} went when the region was deleted")));
+            return Err(Error::gone(format!("version {version} went when the region was deleted")));
         }
         let reached = entry.ops.iter().fold(entry.version, |before, op| match before < version {
             true => op.version_after(before),
@@ -36,7 +36,7 @@ impl Region {
             || head.state.lost_times.has_version(version)
         {
             let cause = format!("version {version} is of a history that was lost in a restore");
-            return Err(Error::Gone(cause));
+            return Err(Error::gone(cause));
         }
         Ok(())
     }

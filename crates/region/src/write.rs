@@ -204,7 +204,7 @@ impl Write {
                 return Err(Error::NotFound("the region has been deleted".into()));
             }
             Write::Rollback { ticket, to, .. } if state.deleted_slot > ticket.since_slot => {
-                return Err(Error::Gone(format!("version {to} went when the region was deleted")));
+                return Err(Error::gone(format!("version {to} went when the region was deleted")));
             }
             &Write::Rollback { ticket, to, awaits_note } => {
                 Op::Rollback { request: ticket.request, to, awaits_note }

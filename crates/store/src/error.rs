@@ -8,6 +8,8 @@ use cellsync_server::ApiError;
 use futures::FutureExt;
 use http::StatusCode;
 
+use crate::Fault;
+
 /// The code of an answer that reports [`Error::Contended`].
 pub const CONTENDED: &str = "contended";
 
@@ -31,7 +33,7 @@ pub enum Error {
     AnswerLost(String),
     /// It names something that has been collected.
     #[error("{0}")]
-    Gone(String),
+    Gone(Fault),
     /// The node has too much to do, or lost its place. A write's outcome is unknown. Try again.
     #[error("{0}")]
     Unavailable(String),
@@ -46,7 +48,7 @@ pub enum Error {
     RestoreNeeded(String),
     /// Stored bytes failed a check.
     #[error("{0}")]
-    Damaged(String),
+    Damaged(Fault),
     /// The object store failed. A write's outcome is unknown.
     #[error("the object store failed: {}", without_details(.0))]
     Store(Arc<object_store::Error>),
@@ -68,6 +70,16 @@ impl Error {
     /// A wrong request, with `cause` as the message.
     pub fn invalid(cause: impl ToString) -> Error {
         Error::Invalid(cause.to_string())
+    }
+
+    /// Damage for which no one object is to blame.
+    pub fn damaged(cause: String) -> Error {
+        Error::Damaged(cause.into())
+    }
+
+    /// Something that has been collected, and is no one object.
+    pub fn gone(cause: String) -> Error {
+        Error::Gone(cause.into())
     }
 }
 

@@ -15,10 +15,12 @@ pub mod backend;
 mod cache;
 pub mod context;
 mod error;
+mod fault;
 pub mod limits;
 pub mod log;
 mod store;
 
 pub use cache::Cache;
 pub use error::{CONTENDED, Error, Result, catch_panic, overtaken};
+pub use fault::Fault;
 pub use store::*;

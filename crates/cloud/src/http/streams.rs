@@ -81,7 +81,7 @@ fn json_lines(records: Vec<RawRecord>, has_vectors: bool) -> Result<Bytes> {
             }
         };
         written
-            .map_err(|error| Error::Damaged(format!("a stored payload is not JSON: {error}")))?;
+            .map_err(|error| Error::damaged(format!("a stored payload is not JSON: {error}")))?;
         lines.push(b'\n');
     }
     Ok(lines.into())

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use cellsync_store::backend::EXPOSED_AUTHORITY;
-use cellsync_store::{AUTHORITY, Store, stored};
+use cellsync_store::{AUTHORITY, Fault, Store, stored};
 use object_store::path::Path;
 
 use crate::{Error, Result};
@@ -23,10 +23,11 @@ pub(crate) async fn check_not_lost(store: &Store) -> Result<()> {
     if store.get(&ISSUED.into()).await?.is_none() || store.get(&AUTHORITY.into()).await?.is_some() {
         return Ok(());
     }
-    Err(Error::Damaged(format!(
+    let fault = Fault::from(format!(
         "the store has lost {AUTHORITY}, which tablets trust: copy it from a backup. To make another, \
          stop all nodes, remove the store's folder tls, and give tablets the new ca.pem"
-    )))
+    ));
+    Err(Error::Damaged(fault.blaming(AUTHORITY.into())))
 }
 
 /// Gives the store `to` an `authority` in place of its own.

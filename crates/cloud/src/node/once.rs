@@ -5,6 +5,7 @@ use cellsync_region::Ticket;
 use cellsync_region::verdicts::{
     Fate, Remembers, answer_lost, before_restore, refused_before, search,
 };
+use cellsync_store::Fault;
 use cellsync_store::log::Log;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -52,7 +53,7 @@ impl Cloud {
     }
 
     /// What is wrong with the stored claims.
-    pub async fn verify_requests(&self) -> Result<Vec<String>> {
+    pub async fn verify_requests(&self) -> Result<Vec<Fault>> {
         claims::verify(&self.context.store).await
     }
 

@@ -34,7 +34,7 @@ impl Cloud {
         }
         let empty = || Error::NotFound("the collection has no records yet".into());
         let collection = control.collection().ok_or_else(empty)?;
-        let space = collection.space().map_err(|error| Error::Damaged(error.to_string()))?;
+        let space = collection.space().map_err(|error| Error::damaged(error.to_string()))?;
         let tuning = self.context.tuning.publish.clone();
         let publisher = Publisher::new(context.clone(), cache.clone(), &collection, tuning)?;
         let new = Vectors { collection, space, publisher, served: Mutex::default() };

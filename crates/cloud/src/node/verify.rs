@@ -2,7 +2,7 @@
 
 use cellsync_admin::Verified;
 use cellsync_store::log::{Floor, is_passed_over};
-use cellsync_store::{AUTHORITY, SALT};
+use cellsync_store::{AUTHORITY, Fault, SALT};
 use serde::de::IgnoredAny;
 
 use super::backup::{editions_of, log_of};
@@ -12,19 +12,34 @@ use crate::audit::Copied;
 use crate::control::Control;
 use crate::{Error, Result};
 
+/// What a check has found.
+#[derive(Default)]
+pub(super) struct Findings {
+    regions: u64,
+    slots: u64,
+    pub faults: Vec<Fault>,
+}
+
 impl Cloud {
     /// Reads every log and all that is published, from the store and not from memory.
     pub async fn verify(&self) -> Result<Verified> {
-        let (mut found, audited) = (Verified::default(), &self.audited_slots().await?);
+        let Findings { regions, slots, faults } = self.examine_store().await?;
+        Ok(Verified { regions, slots, faults: faults.into_iter().map(String::from).collect() })
+    }
+
+    /// [`Cloud::verify`], with the objects to blame.
+    pub(super) async fn examine_store(&self) -> Result<Findings> {
+        let (mut found, audited) = (Findings::default(), &self.audited_slots().await?);
         let Some(tip) = noting_damage(self.control.verify(|_| Vec::new()).await, &mut found)?
         else {
             return Ok(found);
         };
         let (control, slots) = (&tip.0.state, tip.1);
         (found.regions, found.slots) = (control.regions.len() as u64, slots);
-        found.faults.extend(
-            short_log("control", tip.0.slot, audited.control_slot).map(|fault| fault.to_string()),
-        );
+        noting_damage(
+            short_log("control", tip.0.slot, audited.control_slot).map_or(Ok(()), Err),
+            &mut found,
+        )?;
         let audit = noting_damage(self.audit.log.verify(|_| Vec::new()).await, &mut found)?;
         // Each release that names a history begins the audit before it takes a write.
         let has_served = control.history().is_some() && control.collection().is_some();
@@ -50,7 +65,7 @@ impl Cloud {
         let job =
             |name: &String| (name.clone(), self.verify_region(control, audited, name.clone()));
         let jobs = control.regions.iter().map(job).collect();
-        for Verified { slots, faults, .. } in self.side_by_side(control, jobs).await? {
+        for Findings { slots, faults, .. } in self.side_by_side(control, jobs).await? {
             found.slots += slots;
             found.faults.extend(faults);
         }
@@ -62,8 +77,8 @@ impl Cloud {
         control: &Control,
         audited: &Copied,
         region: String,
-    ) -> Result<Verified> {
-        let mut found = Verified::default();
+    ) -> Result<Findings> {
+        let mut found = Findings::default();
         let slots = noting_damage(self.region(&region).verify().await, &mut found)?;
         found.slots = slots.unwrap_or(0);
         if control.collection().is_some() {
@@ -81,7 +96,7 @@ impl Cloud {
             let end = self.region(&region).head().await?.slot;
             let reached = audited.region_slots.get(&region).copied().unwrap_or(0);
             let fault = (end == 0).then(|| lacks_log(&region)).or(short_log(&region, end, reached));
-            found.faults.extend(fault.map(|fault| fault.to_string()));
+            noting_damage(fault.map_or(Ok(()), Err), &mut found)?;
         }
         found.faults.extend(self.region(&region).verify_conflicts().await?);
         for log in [log_of(&region), editions_of(&region)] {
@@ -90,7 +105,7 @@ impl Cloud {
         Ok(found)
     }
 
-    async fn damaged_floors(&self, log: &str) -> Result<Vec<String>> {
+    async fn damaged_floors(&self, log: &str) -> Result<Vec<Fault>> {
         Floor::new(self.context.store.clone(), &log.into()).verify().await
     }
 
@@ -111,7 +126,7 @@ impl Cloud {
         let published = served.publication.published(u64::MAX).await?.slot;
         let logged = served.log().head().await?.slot;
         if published > logged {
-            return Err(Error::Damaged(format!(
+            return Err(Error::damaged(format!(
                 "{region} has published slot {published}, but its log ends at {logged}"
             )));
         }
@@ -123,18 +138,18 @@ impl Cloud {
 pub(super) fn short_log(name: &str, end: u64, reached: u64) -> Option<Error> {
     let fault =
         format!("the audit has read slot {reached} of the {name} log, but that ends at {end}");
-    (reached > end).then_some(Error::Damaged(fault))
+    (reached > end).then_some(Error::damaged(fault))
 }
 
 /// The fault of a region that the control log names, and whose own log is empty.
 pub(super) fn lacks_log(region: &str) -> Error {
-    Error::Damaged(format!(
+    Error::damaged(format!(
         "the log of {region} is missing, unless an earlier release made that region and no write \
          to it has ever succeeded"
     ))
 }
 
-fn noting_damage<T>(outcome: Result<T>, found: &mut Verified) -> Result<Option<T>> {
+fn noting_damage<T>(outcome: Result<T>, found: &mut Findings) -> Result<Option<T>> {
     match outcome {
         Err(Error::Damaged(fault)) => {
             found.faults.push(fault);

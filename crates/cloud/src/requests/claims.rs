@@ -9,7 +9,7 @@ use std::time::Duration;
 use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
 use cellsync_store::log::{Log, State, Tip};
-use cellsync_store::{Store, numbered, stored, with_retries};
+use cellsync_store::{Fault, Store, numbered, stored, with_retries};
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -87,7 +87,7 @@ impl Answer {
             Error::Invalid(message) => Answer::Invalid(message),
             Error::NotFound(message) => Answer::NotFound(message),
             Error::Conflict(message) => Answer::Conflict(message),
-            Error::Gone(message) => Answer::Gone(message),
+            Error::Gone(message) => Answer::Gone(message.into()),
             _ => return None,
         })
     }
@@ -98,7 +98,7 @@ impl Answer {
             Answer::Invalid(message) => Error::Invalid(message),
             Answer::NotFound(message) => Error::NotFound(message),
             Answer::Conflict(message) => Error::Conflict(message),
-            Answer::Gone(message) => Error::Gone(message),
+            Answer::Gone(message) => Error::gone(message),
         }))
     }
 }
@@ -207,7 +207,7 @@ pub(crate) async fn adopt(context: &Context, lost: &Store, damage: &[String]) ->
 }
 
 /// Reads every claim, and says what is wrong with those that are damaged.
-pub(crate) async fn verify(store: &Store) -> Result<Vec<String>> {
+pub(crate) async fn verify(store: &Store) -> Result<Vec<Fault>> {
     let fault = |path: Path| async move {
         match store.get_value::<Claim>(&path).await {
             Err(Error::Damaged(fault)) => Ok(Some(fault)),

@@ -58,7 +58,7 @@ impl Draft<'_> {
         match from_before_captures.await {
             // Stopping here would stop the region for good.
             Err(Error::Gone(cause) | Error::Damaged(cause)) => {
-                tracing::error!(cause, "records that shared captures replaced can't be put back");
+                tracing::error!(%cause, "records that shared captures replaced can't be put back");
                 let writes = self.writes_in_force(&ids, fallback.slot, last, history).await?;
                 self.replay(&ids, fallback, writes).await
             }

@@ -44,7 +44,7 @@ pub async fn due(
     let mut due = entries(blobs, tree, Key::of(device), after, end).await?;
     let empty = no_receipts();
     if let Some(&(gap, _)) = due.iter().rfind(|(_, entry)| *entry == empty) {
-        return Err(Error::Damaged(format!(
+        return Err(Error::damaged(format!(
             "the receipts of {device:?} up to version {} are lost: once that tablet has uploaded \
              its captures, enroll it under a new name, in an empty folder",
             gap as u64

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
-use cellsync_store::{Error, Result, stored};
+use cellsync_store::{Error, Fault, Result, stored};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -216,7 +216,7 @@ impl Blobs {
         };
         let Some(whole) = whole else {
             self.damage.suspect(first, true);
-            return Err(Error::Gone(format!("the stored object {path} is missing")));
+            return Err(Error::Gone(Fault::of(&path, "is missing")));
         };
         let extents = cut(span, &whole).map_err(|extent| {
             self.damage.suspect(extent, false);

@@ -66,5 +66,5 @@ pub(super) fn encode_onto(buffer: &mut Vec<u8>, value: &impl Serialize) {
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Error {
-    Error::Damaged(format!("a published value can't be read: {error}"))
+    Error::damaged(format!("a published value can't be read: {error}"))
 }

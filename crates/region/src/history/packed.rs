@@ -28,7 +28,7 @@ impl FrameVectors {
 
     fn unpack(&self) -> Result<Vec<f32>> {
         let values = self.packed.unpack(self.count * self.dim, self.dtype);
-        values.map_err(|error| Error::Damaged(format!("logged vectors are unreadable: {error}")))
+        values.map_err(|error| Error::damaged(format!("logged vectors are unreadable: {error}")))
     }
 }
 

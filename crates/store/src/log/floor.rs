@@ -11,9 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-use super::past_damage::PASSED_OVER;
+use super::past_damage::passed_over;
 use crate::store::{Store, numbered, stored};
-use crate::{Error, Result};
+use crate::{Error, Fault, Result};
 
 const PARALLEL_READS: usize = 32;
 
@@ -94,7 +94,7 @@ impl Floor {
     }
 
     /// Reads every raise back, and lists the faults of those that are damaged.
-    pub async fn verify(&self) -> Result<Vec<String>> {
+    pub async fn verify(&self) -> Result<Vec<Fault>> {
         let read = |number| async move {
             self.store.get_value::<u64>(&numbered(&self.folder, number)).await
         };
@@ -103,7 +103,7 @@ impl Floor {
             (stream::iter(numbers).map(read).buffered(PARALLEL_READS), Vec::new());
         while let Some(read) = reads.next().await {
             match read {
-                Err(Error::Damaged(fault)) => faults.push(fault + PASSED_OVER),
+                Err(Error::Damaged(fault)) => faults.push(passed_over(fault)),
                 read => _ = read?,
             }
         }

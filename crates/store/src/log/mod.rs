@@ -384,7 +384,7 @@ impl<S: State> Log<S> {
 
     /// The error of a reader that needs a slot that has been collected.
     pub fn expired(&self, number: u64) -> Error {
-        Error::Gone(format!("slot {number} of {} has passed its retention", self.folder))
+        Error::gone(format!("slot {number} of {} has passed its retention", self.folder))
     }
 
     async fn read_to_end(&self) -> Result<Arc<Tip<S>>> {

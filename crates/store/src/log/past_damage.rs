@@ -11,13 +11,17 @@ use cellsync_protocol::Digest;
 use super::verify::OF_OTHER_HISTORY;
 use super::{Log, Slot, State, Tip};
 use crate::store::numbered;
-use crate::{Error, Result};
+use crate::{Error, Fault, Result};
 
 pub(super) const PASSED_OVER: &str = ", which loses no write";
 
 /// Whether a `fault` that verifying has found is of an object that nodes do without.
 pub fn is_passed_over(fault: &str) -> bool {
     fault.ends_with(PASSED_OVER)
+}
+
+pub(super) fn passed_over(fault: Fault) -> Fault {
+    fault.reworded(|fault| format!("{fault}{PASSED_OVER}"))
 }
 
 impl<S> Tip<S> {
@@ -72,7 +76,7 @@ impl<S: State> Log<S> {
 
     /// The fault that the log was `verified` with, if a node that has just started reads past it. Any
     /// other stays an error.
-    pub async fn passed_over(&self, verified: Result<()>) -> Result<Option<String>> {
+    pub async fn passed_over(&self, verified: Result<()>) -> Result<Option<Fault>> {
         match verified {
             Err(Error::Damaged(fault))
                 if S::IS_LAST_ENTRY && !fault.ends_with(OF_OTHER_HISTORY) =>
@@ -80,7 +84,7 @@ impl<S: State> Log<S> {
                 let unread = Log::<S>::new(self.context.clone(), self.folder.clone());
                 match unread.refresh().await {
                     Err(Error::Damaged(_)) => Err(Error::Damaged(fault)),
-                    read => read.map(|_| Some(fault + PASSED_OVER)),
+                    read => read.map(|_| Some(passed_over(fault))),
                 }
             }
             verified => verified.map(|()| None),

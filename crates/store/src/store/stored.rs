@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Format, Store};
-use crate::{Error, Result};
+use crate::{Error, Fault, Result};
 
 const MAGIC: [u8; 4] = *b"CSOB";
 const ENVELOPE: Envelope<5, { size_of::<Digest>() }> = Envelope::PLAIN;
@@ -142,7 +142,7 @@ fn unwrap<T: DeserializeOwned, Old: DeserializeOwned>(
 
 /// Says what is wrong with the object at `path`.
 pub fn damaged(path: &Path, fault: &str) -> Error {
-    Error::Damaged(format!("the stored object {path} {fault}"))
+    Error::Damaged(Fault::of(path, fault))
 }
 
 #[cfg(test)]

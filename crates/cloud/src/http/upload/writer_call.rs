@@ -79,8 +79,8 @@ impl WriterCall {
         let report = cloud.log_device_writes(&control.state, region, self.upload, &self.asked);
         match Box::pin(report).await {
             Err(Error::Damaged(fault)) => {
-                tracing::error!(region, fault, "a device's writes can't be logged");
-                Ok(Outcome::Damaged(fault))
+                tracing::error!(region, %fault, "a device's writes can't be logged");
+                Ok(Outcome::Damaged(fault.into()))
             }
             report => Ok(Outcome::Report(RegionReport { has_checked_witnesses: true, ..report? })),
         }

@@ -158,7 +158,7 @@ async fn log_in_regions(
         match outcome {
             Ok(Outcome::Report(report)) => _ = reports.insert(region, report),
             Ok(Outcome::Damaged(fault)) if has_home_writes && region == chunk.region => {
-                return Err(Error::Damaged(fault).into());
+                return Err(Error::damaged(fault).into());
             }
             Ok(Outcome::Damaged(_)) => damaged_regions.push(region.to_owned()),
             // A 4xx would say that no region has changed.

@@ -135,7 +135,7 @@ async fn run_once(
             return copier.settle(copy, &control).await;
         }
         Err(refusal @ Error::Conflict(_)) => refusal,
-        Err(Error::Damaged(fault)) => Error::Damaged(format!(
+        Err(Error::Damaged(fault)) => Error::damaged(format!(
             "{fault}, so the last backup stays as it was. Verify the store and the backup, or \
              copy the store with its damage to an empty folder or prefix"
         )),
@@ -168,7 +168,7 @@ async fn report_damage(
         faults.iter().for_each(|fault| tracing::warn!("{fault}"));
         return Ok(());
     }
-    Err(Error::Damaged(format!(
+    Err(Error::damaged(format!(
         "the copy is finished, but it is not whole: {}. Keep your earlier backups, and verify the store",
         faults.join("; ")
     )))

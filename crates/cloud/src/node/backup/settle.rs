@@ -117,7 +117,7 @@ async fn sweep(copy: &Cloud, control: &Control, name: &str) -> Result<()> {
 fn unless_damaged<T: Default>(outcome: Result<T>) -> Result<T> {
     match outcome {
         Err(Error::Damaged(fault)) => {
-            tracing::warn!(fault, "the backup keeps objects that the store no longer has");
+            tracing::warn!(%fault, "the backup keeps objects that the store no longer has");
             Ok(T::default())
         }
         outcome => outcome,

@@ -189,7 +189,7 @@ impl Cloud {
         }
         match publication.keeps(version, history).await? {
             true => publication.check_readable(version, history).await,
-            false => Err(Error::Gone(format!("version {version} is no longer kept"))),
+            false => Err(Error::gone(format!("version {version} is no longer kept"))),
         }
     }
 
@@ -291,13 +291,13 @@ fn lost_end(region: &LostRegion, published: u64, lost: &LostStore<'_>) -> Option
     let (name, end) = (&region.name, region.head.slot);
     let is_copy = lost.restored == RestoredStore::Copy;
     if published > end {
-        Some(Error::Damaged(format!(
+        Some(Error::damaged(format!(
             "it has published slot {published}, but its log ends at {end}"
         )))
     } else if end == 0 && lost.control.state.regions.contains(name) {
         Some(lacks_log(name))
     } else if is_copy && region.backup_goes_on && region.common == Some(end) {
-        Some(Error::Damaged(format!("its log ends at {end}, before the backup's does")))
+        Some(Error::damaged(format!("its log ends at {end}, before the backup's does")))
     } else {
         short_log(name, end, lost.audited.region_slots.get(name).copied().unwrap_or(0))
     }

@@ -127,7 +127,7 @@ impl Cloud {
             if faults.iter().any(|fault| !damage.contains(fault))
                 && (lost.is_some() || !accept_loss)
             {
-                return Err(Error::Damaged(format!(
+                return Err(Error::damaged(format!(
                     "the restored store is damaged, and stays closed: {}. Run this again with the \
                      lost store to mend it, or with --accept-loss",
                     faults.join("; ")

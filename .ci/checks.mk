@@ -7,14 +7,15 @@ SHELL := bash
 unexport MAKEFLAGS MFLAGS
 
 CHECKS := lint tests simulator ceph nginx releases arm no-fma windows android ios c python faults install packaging kotlin swift demo
-SET_UP := packages debug-build release-build python-install tablet-wheel earlier-build ceph-install kotlin-install swift-install
+SET_UP := packages debug-build release-build python-install tablet-wheel earlier-build oldest-python ceph-install kotlin-install swift-install
 .PHONY: all $(CHECKS) $(SET_UP)
 all: $(CHECKS)
 
-# The release whose nodes and tablets run beside today's.
+# The releases whose nodes and tablets run beside today's.
 RELEASE_0_4_0 := ded54120
+RELEASE_0_5_0 := 99eb11a5
 target := $(abspath $(or $(CARGO_TARGET_DIR),target))
-earlier := $(target)/releases/$(RELEASE_0_4_0)
+releases := $(target)/releases
 
 # Heads a step's log, and adds its outcome, start and time to the summary.
 define begin
@@ -78,14 +79,19 @@ nginx: debug-build packages
 # From the history, so the clone must not be shallow.
 earlier-build:
 	$(begin)
-	mkdir -p $(earlier)
-	git archive $(RELEASE_0_4_0) | tar -x -C $(earlier)
-	nice cargo build --locked --manifest-path $(earlier)/Cargo.toml --target-dir $(target)/releases/target -p cellsync-cli
-	cp $(target)/releases/target/debug/cellsync $(earlier)/cellsync
+	for commit in $(RELEASE_0_4_0) $(RELEASE_0_5_0); do
+	    [ -x $(releases)/$$commit/cellsync ] && continue
+	    mkdir -p $(releases)/$$commit
+	    git archive $$commit | tar -x -C $(releases)/$$commit
+	    nice cargo build --locked --manifest-path $(releases)/$$commit/Cargo.toml --target-dir $(releases)/target -p cellsync-cli
+	    cp $(releases)/target/debug/cellsync $(releases)/$$commit/cellsync
+	done
 
 releases: debug-build earlier-build
 	$(begin)
-	CELLSYNC_EARLIER=$(earlier)/cellsync tools/test-some.sh --test commands -- --ignored releases
+	for commit in $(RELEASE_0_4_0) $(RELEASE_0_5_0); do
+	    CELLSYNC_EARLIER=$(releases)/$$commit/cellsync tools/test-some.sh --test commands -- --ignored releases
+	done
 
 # These two build beside debug-build. Only their last tests need it, and wait for cargo's lock.
 windows: packages
@@ -126,9 +132,15 @@ python: python-install packages
 	$(begin)
 	tools/test-python.sh --installed
 
-faults: python-install packages c earlier-build
+oldest-python:
 	$(begin)
-	CELLSYNC_BIN=$(target)/venv/bin/cellsync CELLSYNC_0_4_0_BIN=$(earlier)/cellsync \
+	micromamba create -q -y -p $(target)/python-3.10 -c conda-forge python=3.10 pip
+	$(target)/python-3.10/bin/pip install --quiet numpy urllib3
+
+faults: python-install packages c earlier-build oldest-python
+	$(begin)
+	CELLSYNC_BIN=$(target)/venv/bin/cellsync PYTHON_3_10=$(target)/python-3.10/bin/python \
+	    CELLSYNC_0_4_0_BIN=$(releases)/$(RELEASE_0_4_0)/cellsync CELLSYNC_0_5_0_BIN=$(releases)/$(RELEASE_0_5_0)/cellsync \
 	    CELLSYNC_C_LIB=$(target)/debug/deps/libcellsync_c.so $(target)/venv/bin/python tests/faults/run.py
 
 # After the other install, since both have pip build in one folder.
@@ -151,7 +163,8 @@ demo: release-build
 	$(begin)
 	$(target)/release/cellsync demo
 
-kotlin-install:
+# After the other install, since micromamba's runs share a cache.
+kotlin-install: oldest-python
 	$(begin)
 	micromamba create -q -y -p $(target)/kotlin -c conda-forge kotlin
 

@@ -16,4 +16,17 @@
 
 **Test.** `tests/faults/office/new_node_begins_a_cloud_on_an_empty_mount_point.py`.
 
-**Cost.** A new cloud's first start needs the flag. A node on loopback, or one that keeps the flag, still begins a cloud with only a warning.
+**Cost.** A new cloud's first start needs the flag. A node on loopback, or one that keeps the flag, still began a cloud with only a warning.
+
+## The flag was not enough
+
+**How it showed.** An independent test of the open leads restarted a node on loopback, as behind a proxy on its own machine, with an empty cache and no volume. It began a cloud, and confirmed writes that were gone once the volume was back.
+
+**Cause.** Loopback counted as consent, and a flag can be left in a service file.
+
+**Fix.** Both are gone. `cellsync init` begins a cloud and exits, so no restart repeats it. It refuses a store that has a control log or a region's log, so it can't cover up a lost control log.
+A node doesn't make the folder of a store that was named. Only `cellsync cluster`, and a node with no `--store`, begin a cloud by themselves, and not once their cache has served one.
+
+**Tests.** `tests/faults/repairs/node_on_loopback_begins_a_cloud_on_a_mount_point.py`, and `only_init_begins_a_cloud_in_a_store_that_was_named`.
+
+**Cost.** One more command for each new cloud, and `--new-cloud` is now an error.

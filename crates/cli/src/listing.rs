@@ -105,34 +105,40 @@ impl Delete {
             }
             None => (Vec::from_iter(BTreeSet::from_iter(ids)), None),
         };
-        let count = ids.len();
-        if count == 0 {
+        if ids.is_empty() {
             return print("there is nothing to delete");
         }
-        let size = match ask(cloud.region(&region)).await {
+        let (size, absent) = match ask(cloud.region(&region)).await {
             // A restore may have lost it, and its tablets would send their captures again.
-            Err(ClientError::Refused { status, .. }) if status == 404 => "doesn't exist".into(),
+            Err(ClientError::Refused { status, .. }) if status == 404 => {
+                ("doesn't exist".into(), ids.clone())
+            }
             found => {
-                let all = found?.count;
-                if listed_at.is_none() {
-                    note_absent(&cloud, &region, &ids).await?;
-                }
-                format!("has {all} records")
+                let unlisted = if listed_at.is_none() { &ids[..] } else { &[] };
+                (format!("has {} records", found?.count), absent(&cloud, &region, unlisted).await?)
             }
         };
+        if let Some(first) = absent.first() {
+            note(format_args!(
+                "{region} lacks {} of the ids, such as {first:?}; their deletes are written too, \
+                 as a tablet may have them",
+                absent.len()
+            ));
+        }
+        let count = ids.len() - absent.len();
         note(format_args!("this would delete {count} from {region}, which {size}"));
         ensure!(yes || block_in_place(is_confirmed)?, "nothing was deleted: --yes deletes them");
-        let (mut versions, mut deleted) = (Vec::new(), 0);
-        for ids in ids.chunks(MAX_RECORDS) {
+        let (mut versions, mut deleted) = (Vec::new(), count);
+        for (done, batch) in (0..).step_by(MAX_RECORDS).zip(ids.chunks(MAX_RECORDS)) {
             let changes =
-                Changes { unless_written_since: listed_at, ..Changes::deletes(ids.into()) };
+                Changes { unless_written_since: listed_at, ..Changes::deletes(batch.into()) };
             let changed = ask(cloud.change_in_part(&region, &changes)).await;
             let Changed { version, left_out } =
-                changed.with_context(|| format!("stopped after {deleted} of {count}"))?;
+                changed.with_context(|| format!("stopped after {done} of {}", ids.len()))?;
             for id in &left_out {
                 note(format_args!("left {id:?}: it was written meanwhile, or has a held capture"));
             }
-            deleted += ids.len() - left_out.len();
+            deleted -= left_out.len();
             versions.push(version);
         }
         let (undo, version) = (versions[0] - 1, versions[versions.len() - 1]);
@@ -152,9 +158,8 @@ async fn matching_ids(cloud: &Client, region: &str, filter: Filter) -> Result<(V
     Ok((ids, version))
 }
 
-/// Reports those of `ids` that the cloud lacks, which may be typos. They must be deleted all the same,
-/// as a tablet may have them or send them later.
-async fn note_absent(cloud: &Client, region: &str, ids: &[String]) -> Result<()> {
+/// Those of `ids` that name no record and no held capture in the cloud. They may be typos.
+async fn absent(cloud: &Client, region: &str, ids: &[String]) -> Result<Vec<String>> {
     let mut absent = Vec::new();
     for ids in ids.chunks(MAX_RECORDS) {
         let asked = Lookup { ids: ids.into(), writes: false };
@@ -162,10 +167,7 @@ async fn note_absent(cloud: &Client, region: &str, ids: &[String]) -> Result<()>
         let unknown = reports.filter(|it| !matches!(it.state, IdState::Held | IdState::Record));
         absent.extend(unknown.map(|it| it.id));
     }
-    if let Some(first) = absent.first() {
-        note(format_args!("{region} lacks {} of the ids, such as {first:?}", absent.len()));
-    }
-    Ok(())
+    Ok(absent)
 }
 
 fn is_confirmed() -> Result<bool> {

@@ -270,3 +270,19 @@ async fn a_wipe_reaches_more_tokens_of_one_name_than_the_status_remembers() {
     }
     assert_eq!(condition(&node).await, "revoked: was sent the order to wipe");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_region_that_only_tablets_have_so_far_cannot_be_spelt_in_another_case() {
+    let node = Cluster::lone().await;
+    node.upsert("other", &["a"]).await;
+    let enrol = async |regions: [&str; 2], name: &str| {
+        node.ask("POST /v1/devices", json!({"devices": [{"name": name, "regions": regions}]}))
+            .await
+            .0
+    };
+    assert_eq!(enrol(["north", "other"], "s").await, 200);
+    assert_eq!(enrol(["North", "other"], "t").await, 409);
+    assert_eq!(enrol(["south", "South"], "t").await, 409);
+    assert_eq!(node.ask("POST /v1/regions/NORTH/changes", upserts(&["a"])).await.0, 409);
+    node.upsert("north", &["a"]).await;
+}

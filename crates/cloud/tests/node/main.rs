@@ -4,6 +4,7 @@
 mod admin;
 mod any_order;
 mod audit;
+mod conditions;
 mod counts;
 mod devices;
 mod failover;

@@ -241,8 +241,11 @@ fn a_dry_run_judges_the_case_of_a_name_that_a_tablet_has_had_as_the_import_does(
 fn a_tablet_that_had_its_region_before_a_twin_of_that_name_was_made_still_uploads() {
     let site = site();
     let tablet = site.tablet("t", &site.run("enroll t --region South"), "");
-    site.run("region south --captures share");
     tablet.call("POST /v1/add", serde_json::json!({"records": [{"vector": vec![1; 8]}]}));
+    site.refuses("region south --captures share", &["spell it so"]);
+    site.run("region elsewhere --captures share");
+    site.run("reassign t --region elsewhere");
+    site.run("region south --captures share");
     assert_eq!(tablet.sync()["pending"], 0);
     site.run("revoke t");
     for region in ["south", "South"] {

@@ -69,7 +69,9 @@ async fn the_collection_can_change_until_it_is_in_use() {
     node.upsert("north", &["a"]).await;
 
     let settings = node.ok("PUT /v1/collection", json!({"metric": "l2"})).await;
-    assert_eq!(settings, json!({"dim": DIM, "metric": "l2", "model": null, "dtype": "f32"}));
+    let fixed =
+        json!({"dim": DIM, "metric": "l2", "model": null, "dtype": "f32", "captures": "share"});
+    assert_eq!(settings, fixed);
     assert_eq!(node.ask("PUT /v1/collection", json!({"metric": "l2", "dim": 8})).await.0, 409);
 }
 

@@ -35,7 +35,8 @@ async fn a_region_has_one_writer_whichever_node_is_asked() {
         node.upsert("north", &["a"]).await;
     }
     let commits = join_all(nodes.iter().map(|node| node.metric("cellsync_commits_total"))).await;
-    assert_eq!(commits, [7.0, 0.0, 0.0]);
+    // The region's settings and its epoch take one each.
+    assert_eq!(commits, [8.0, 0.0, 0.0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,7 +38,9 @@ fn a_cache_that_is_a_store_or_has_the_operators_files_is_refused() {
     for (store, cache) in
         [("new", "new/."), ("own/regions/s", "own"), ("other", "store"), ("store", "work")]
     {
-        fs::create_dir_all(site.path(store)).unwrap();
+        if store != "store" {
+            site.run(&format!("init --store {store}"));
+        }
         let line = format!("cloud --listen 127.0.0.1:0 --store {store} --cache {cache}");
         assert!(try_start(&site, &line).unwrap_err().contains("--cache"), "{line}");
     }

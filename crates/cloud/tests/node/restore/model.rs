@@ -36,7 +36,7 @@ pub struct State {
     pub held: BTreeMap<String, Moment>,
     pub feed: Vec<String>,
     pub mode: &'static str,
-    pub default_mode: Option<&'static str>,
+    pub default_mode: &'static str,
     pub assigned: &'static str,
 }
 
@@ -61,7 +61,8 @@ impl Model {
                 undone.extend(to..moment);
             }
         }
-        let mut state = State { mode: "share", assigned: "north", ..State::default() };
+        let mut state =
+            State { mode: "share", default_mode: "share", assigned: "north", ..State::default() };
         for (&moment, op) in &self.0 {
             let State { records, held, feed, .. } = &mut state;
             match op.clone() {
@@ -94,7 +95,7 @@ impl Model {
                 }
                 Op::DeleteRegion => (*records, *held, *feed) = Default::default(),
                 Op::Mode(mode) => state.mode = mode,
-                Op::DefaultMode(mode) => state.default_mode = Some(mode),
+                Op::DefaultMode(mode) => state.default_mode = mode,
                 Op::Assign(region) => state.assigned = region,
                 Op::Rollback(_) | Op::Version(_) => {}
             }

@@ -117,7 +117,7 @@ impl History {
             }
             55..57 => {
                 node.ok("PUT /v1/collection", json!({"captures": mode})).await;
-                if self.is_early || state.default_mode != Some(mode) {
+                if self.is_early || state.default_mode != mode {
                     self.note(Op::DefaultMode(mode));
                 }
             }
@@ -128,7 +128,7 @@ impl History {
                 self.assign("south").await;
                 node.ok("DELETE /v1/regions/north", Value::Null).await;
                 self.note(Op::DeleteRegion);
-                self.note(Op::Mode(state.default_mode.unwrap_or(state.mode)));
+                self.note(Op::Mode(state.default_mode));
                 match self.random.random_bool(0.5) {
                     true => self.upsert(id).await,
                     false => drop(node.ok("PUT /v1/regions/north", json!({})).await),

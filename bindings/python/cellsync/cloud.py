@@ -24,7 +24,7 @@ from ._convert import as_bytes, as_column, as_matrix, as_names, as_regions, as_v
 from ._enrolments import Roster, enrolment_requests
 from ._http import LAYOUT, Connection, save_stream
 from ._native import file_name
-from .errors import CloudError, Error, InvalidError
+from .errors import CloudError, Error, InvalidError, NotFoundError
 
 _VERSION = "cellsync-version"
 _FRUITLESS_RESUMES = 4
@@ -280,7 +280,16 @@ class Cloud:
         return self._change(region, "delete", to_json(as_names(ids), "ids"), unless_written_since)
 
     def record(self, region: str, id: str) -> Original:
+        # A proxy may tidy such an id in a path, and a lookup has its ids in the body.
+        if {"", ".", ".."} & set(id.split("/")):
+            [report] = self.lookup(region, id)
+            if report.state == "record" and report.vector is not None:
+                return Original(id, report.vector, report.payload)
+            if report.state != "held":
+                raise NotFoundError(f"{region} has no record {id!r}")
         record = self._http.call("GET", _path("regions", region, "records", id))
+        if record["id"] != id:
+            raise CloudError(f"a proxy has changed the id {id!r} in a path")
         return Original(record["id"], np.array(record["vector"], np.float32), record["payload"])
 
     def records(self, region: str, filter: Mapping[str, Any] | None = None) -> Iterator[Listed]:

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-use super::{Result, done, escape, region_path};
+use super::{ClientError, Result, done, escape, region_path};
 use crate::*;
 
 impl Client {
@@ -111,9 +111,34 @@ impl Client {
 
     /// A record as it was given, if the region has it.
     pub async fn record(&self, region: &str, id: &str) -> Result<Option<Record>> {
-        match self.get(&region_path(region, &format!("/records/{}", escape(id)))).await {
+        let find = async {
+            // A proxy may tidy such an id in a path, and a lookup has its ids in the body.
+            if id.split('/').any(|step| ["", ".", ".."].contains(&step)) {
+                let asked = Lookup { ids: vec![id.into()], writes: false };
+                match self.lookup(region, &asked).await?.ids.pop() {
+                    Some(IdReport {
+                        id,
+                        state: IdState::Record,
+                        vector: Some(vector),
+                        payload,
+                        ..
+                    }) => {
+                        return Ok(Some(Record { id, vector, payload }));
+                    }
+                    Some(IdReport { state: IdState::Held, .. }) => {}
+                    _ => return Ok(None),
+                }
+            }
+            match self.get(&region_path(region, &format!("/records/{}", escape(id)))).await? {
+                record @ Record { .. } if record.id == id => Ok(Some(record)),
+                _ => {
+                    Err(ClientError::Setup(format!("a proxy has changed the id {id:?} in a path")))
+                }
+            }
+        };
+        match find.await {
             Err(error) if error.status() == Some(StatusCode::NOT_FOUND) => Ok(None),
-            outcome => outcome.map(Some),
+            outcome => outcome,
         }
     }
 

@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, middleware};
 use bytes::Bytes;
-use cellsync_admin::CaptureMode;
+use cellsync_admin::{CaptureMode, FirstFilter};
 use cellsync_protocol::v2::{self, LogPosition, Poll, PollReply};
 use cellsync_protocol::{Kind, Next, Route, Step, WipeOrder, open, routes, seal, v1};
 use cellsync_publisher::Holdings;
@@ -179,7 +179,9 @@ async fn advise(
         };
     }
     if let (Next::Step(step), None) = (&mut next, poll.holds) {
-        step.first = access.control().first_filter(name).cloned();
+        // An earlier release may have stored one that is now refused, as its sketch would be.
+        let is_valid = |json: &&String| serde_json::from_str::<FirstFilter>(json).is_ok();
+        step.first = access.control().first_filter(name).filter(is_valid).cloned();
     }
     if device.reads(region) {
         if poll.holds.is_some() {

@@ -10,7 +10,7 @@ use serde::de::{MapAccess, Visitor};
 
 use super::Expression;
 use super::condition::{Condition, Test};
-use super::times::{TimeRange, after};
+use super::times::{Limit, TimeRange, after};
 use crate::RawJson;
 use crate::records::field_index::{Circle, Kind, Place, Time, Value, with_value};
 use crate::words::AllWords;
@@ -71,6 +71,12 @@ pub enum FilterError {
          strings, or give prefix as a string"
     )]
     BadRange(String),
+    /// A range's limit looks like a time or a date, and is neither.
+    #[error(
+        "filter field {0:?} has the limit {1:.80?}, which is no time: write one as \
+         2025-03-15T08:00:00Z, or a date as 2025-03-15"
+    )]
+    BadTime(String, String),
     /// `near` or `km` is missing or wrong.
     #[error(
         "filter field {0:?} must be {{\"near\": {{\"lat\": -90 to 90, \"lon\": -180 to 180}}, \
@@ -241,13 +247,25 @@ fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
     let bad_range = || FilterError::BadRange(field.to_owned());
     let all = Vec::new()..ABOVE_ALL.to_vec();
     let mut range = TimeRange { as_text: all.clone(), other_limits: all, limits: Vec::new() };
-    let mut kinds = BTreeSet::new();
+    let (mut kinds, mut has_word) = (BTreeSet::new(), false);
     for (name, json) in limits {
         if !["gt", "gte", "lt", "lte", "prefix"].contains(&&name[..]) {
             return Err(FilterError::UnknownOperator(name.clone()));
         }
         let (kind, key) = key_of(json).ok_or_else(bad_range)?;
-        let time = time_of(kind, &key);
+        let limit =
+            if kind == Kind::Text && name != "prefix" { Limit::of(&key) } else { Limit::Date };
+        let time = match limit {
+            Limit::Time(time) => Some(time),
+            Limit::Misspelt => {
+                return Err(FilterError::BadTime(
+                    field.into(),
+                    String::from_utf8_lossy(&key).into(),
+                ));
+            }
+            Limit::Date | Limit::Word => None,
+        };
+        has_word |= matches!(limit, Limit::Word);
         let (keys, times) = match (&name[..], kind) {
             (_, Kind::Constant) | ("prefix", Kind::Number) => return Err(bad_range()),
             ("gt", _) => (after(key)..ABOVE_ALL.into(), time.map(|it| (Excluded(it), Unbounded))),
@@ -265,11 +283,18 @@ fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
         kinds.insert(kind);
     }
     let kind = kinds.pop_first().filter(|_| kinds.is_empty()).ok_or_else(bad_range)?;
-    Ok(if range.limits.is_empty() {
-        Test::Within(kind, range.as_text)
-    } else {
-        Test::During(range)
-    })
+    // A time starts with a digit.
+    let spans_times = !intersect(&range.as_text, &(vec![b'0']..vec![b'9' + 1])).is_empty();
+    if range.limits.is_empty() && !(has_word && spans_times) {
+        return Ok(Test::Within(kind, range.as_text));
+    }
+    if has_word {
+        range.other_limits = Range::default();
+    }
+    if !range.limits.is_empty() {
+        range.as_text = Range::default();
+    }
+    Ok(Test::During(range))
 }
 
 fn intersect(a: &Range<Vec<u8>>, b: &Range<Vec<u8>>) -> Range<Vec<u8>> {

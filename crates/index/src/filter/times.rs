@@ -1,15 +1,52 @@
-//! The tests that name a time, which other times pass by their value and other strings by their text.
+//! The tests that treat times apart from other strings.
 
 use std::ops::{Bound, Range, RangeBounds};
 
 use crate::records::field_index::{Clock, DATE_BYTES, NO_TIME, Time, Zone};
 
-/// A range of strings, some of whose limits are times.
+/// What a string means as the limit of a range.
+pub(super) enum Limit {
+    /// Only times are compared with it, by their value.
+    Time(Time),
+    /// Any string is compared with it as text. It is the start of an ISO date, or is beyond any word.
+    Date,
+    /// A time's text says nothing of how it compares with this, so only other strings can pass.
+    Word,
+    /// It was meant as a time or a date, and as text it would take the wrong ones.
+    Misspelt,
+}
+
+impl Limit {
+    pub fn of(text: &[u8]) -> Limit {
+        let shape =
+            Vec::from_iter(text.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it }));
+        let has_clock = |date: &str| {
+            let rest = shape.strip_prefix(date.as_bytes());
+            matches!(rest, Some([b'T' | b't'] | [b'T' | b't' | b' ', b'0', ..]))
+        };
+        let is_unpadded = |date: &str| shape == date.as_bytes() || has_clock(date);
+        let (date, start) = ("0000-00-00", &shape[..shape.len().min(DATE_BYTES)]);
+        if let Some(time) = Time::parse(text) {
+            Limit::Time(time)
+        } else if has_clock(date)
+            || shape.starts_with(b"00000000T00")
+            || ["0000-0-0", "0000-0-00", "0000-00-0"].into_iter().any(is_unpadded)
+        {
+            Limit::Misspelt
+        } else if date.as_bytes().starts_with(start) || text[0] > b'z' {
+            Limit::Date
+        } else {
+            Limit::Word
+        }
+    }
+}
+
+/// A range of strings that times don't pass by their text alone.
 #[derive(Clone, Debug)]
 pub(super) struct TimeRange {
-    /// What all its limits allow, as text.
+    /// The strings that it allows among those that are no times.
     pub as_text: Range<Vec<u8>>,
-    /// What those allow that are no times, such as bare dates.
+    /// The text that its limits allow a time, apart from those that are times.
     pub other_limits: Range<Vec<u8>>,
     /// What each of the rest allows.
     pub limits: Vec<(Bound<Time>, Bound<Time>)>,

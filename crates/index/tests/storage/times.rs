@@ -30,11 +30,13 @@ fn every_usual_spelling_of_a_time_is_the_same_instant() {
         "2025-03-15 00:00:00 UTC",
         "2025-03-15 02:00:00+02",
         "2025-03-15T05:45:00.000+0545",
-        "2025-03-15T00:53:28+00:53:28",
         "2025-03-14T16:00-08:00",
         "2025-03-15T01:00+01:00[Europe/Paris]",
         "2025-03-15T00:00Z[UTC]",
+        "2025-03-15T02:00+02:00[GMT+02:00]",
         "2025-03-15 01:00:00 +0100 CET",
+        "2025-03-15 03:00:00 +0300 +03",
+        "2025-03-15 00:00:00.0 +0000 UTC m=+4711.000112",
     ] {
         for (limit, value) in [(utc, other), (other, utc)] {
             assert_passes(json!(limit), value, true);
@@ -64,6 +66,44 @@ fn the_end_of_a_window_is_no_offset() {
     assert_passes(json!(window), "2025-03-15 09:00-11:00", false);
     assert_passes(json!("2025-03-15T20:00Z"), window, false);
     assert_passes(json!("2025-03-15T20:00Z"), "2025-03-15 08:00:00-12:00", true);
+}
+
+#[test]
+fn no_word_after_a_time_passes_for_its_zone() {
+    for (text, time) in [
+        ("2025-03-15T08:00:00Z TRIP", "2025-03-15T08:00Z"),
+        ("2025-03-15 08:00:00 +0000 TRIP", "2025-03-15T08:00Z"),
+        ("2025-03-15 08:00:00 +0000 +0200", "2025-03-15T08:00Z"),
+        ("2025-03-15 08:00:00 +0000 UTC m=oil", "2025-03-15T08:00Z"),
+        ("2025-03-15 08:00:00 UTC +0200", "2025-03-15T08:00Z"),
+        ("2025-03-15T08:00:00Z[INFO]", "2025-03-15T08:00Z"),
+        ("2025-03-15T08:00:00Z[UTC] opened [T1]", "2025-03-15T08:00Z"),
+        ("2025-03-15 08:00:00-12:00:00", "2025-03-15T20:00Z"),
+    ] {
+        assert_passes(json!(text), text, true);
+        assert_passes(json!(time), text, false);
+    }
+}
+
+#[test]
+fn a_range_never_compares_a_time_with_a_word_and_refuses_a_misspelt_one() {
+    let time = "2025-03-15T08:00:00Z";
+    for word in ["yesterday", "3/1/2020", "20250101", "2025/04/01 08:00"] {
+        for name in ["lt", "gt"] {
+            assert_passes(json!({name: word}), time, false);
+        }
+        assert_passes(json!({"lte": word}), word, true);
+    }
+    for other in ["", "1999", "2025-03-01", "2025-03-15 06:00 oil leak"] {
+        assert_passes(json!({"lt": time}), other, false);
+    }
+    assert_passes(json!({"gte": "2025-03", "lt": "~"}), time, true);
+    for limit in
+        ["20250201T000000Z", "2025-1-5", "2025-03-15T08", "2025-02-30 08:00", "2025-03-15 8:00"]
+    {
+        let refusal = Filter::try_from(json!({"at": {"lt": limit}})).unwrap_err().to_string();
+        assert!(refusal.contains(limit), "{refusal}");
+    }
 }
 
 /// A string, and if it is a time its clock and any offset, in milliseconds.
@@ -109,11 +149,12 @@ impl Written {
     fn meets(&self, name: &str, limit: &Written) -> bool {
         let order = self.compare(limit);
         match name {
+            "prefix" => self.0.starts_with(&limit.0),
+            _ if limit.1.is_some() && self.1.is_none() => false,
             "gt" => order.is_gt(),
             "gte" => order.is_ge(),
             "lt" => order.is_lt(),
-            "lte" => order.is_le(),
-            _ => self.0.starts_with(&limit.0),
+            _ => order.is_le(),
         }
     }
 }
@@ -126,7 +167,7 @@ fn times_of_mixed_zones_dates_and_other_strings_are_filtered_as_a_plain_model_do
     let texts = |items: &[Written]| Value::from_iter(items.iter().map(|it| &it.0[..]));
     let payloads = Vec::from_iter(records.iter().map(|it| json!({"at": texts(it)}).to_string()));
     let snapshot = index_of(&payloads).snapshot();
-    for _ in 0..400 {
+    for _ in 0..800 {
         let limits = [(); 2].map(|()| Written::random(rng));
         let names = [&["gt", "gte", "gte", "prefix"][..], &["lt", "lte"]];
         let named = names.map(|it| *it.choose(rng).unwrap()).into_iter().zip(&limits);
@@ -139,7 +180,14 @@ fn times_of_mixed_zones_dates_and_other_strings_are_filtered_as_a_plain_model_do
             false => named.iter().all(|(name, limit)| item.meets(name, limit)),
         };
         let expected = records.iter().filter(|items| items.iter().any(passes)).count();
-        let filter = Filter::try_from(json!({"at": test})).unwrap();
+        let is_misspelt = |(name, it): &(&str, &Written)| {
+            *name != "prefix"
+                && it.1.is_none()
+                && it.0.len() > "2025-03-15 ".len() - usize::from(it.0.contains('T'))
+        };
+        let filter = Filter::try_from(json!({"at": test}));
+        assert_eq!(filter.is_err(), !is_list && named.iter().any(is_misspelt), "{test}");
+        let Ok(filter) = filter else { continue };
         assert_eq!(payloads.iter().filter(|it| filter.matches(it)).count(), expected, "{test}");
         assert_eq!(snapshot.count_matches(&filter), expected, "{test}, indexed");
     }

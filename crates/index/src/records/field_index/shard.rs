@@ -26,7 +26,7 @@ use crate::records::{Row, set_bits};
 
 /// Shards of any other layout fail their header's checksum, and so are made again. Raise it when
 /// their form changes, or the values or terms that a payload gives.
-const LAYOUT: u64 = 18;
+const LAYOUT: u64 = 19;
 /// The most rows that a shard spans.
 pub(crate) const SHARD_ROWS: usize = 1 << 16;
 /// A shard of payloads with very many values ends early, once they take this much heap.

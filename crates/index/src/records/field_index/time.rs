@@ -8,6 +8,12 @@ use chrono::{Datelike, NaiveDate, NaiveDateTime, TimeDelta, Timelike};
 /// The start of a time, which its key has too.
 pub(crate) const DATE_BYTES: usize = "2025-03-15".len();
 const NANOS_PER_SECOND: u32 = 1_000_000_000;
+/// What the time zone database's names start with, and its abbreviations. Any other word is no zone's.
+const AREAS: &str = "Africa America Antarctica Arctic Asia Atlantic Australia Brazil Canada Chile \
+    Etc Europe Indian Mexico Pacific US";
+const SHORT_NAMES: &str = "ACDT ACST ADT AEDT AEST AKDT AKST AST AWST BST CAT CDT CEST CET ChST CST \
+    EAT EDT EEST EET EST GMT HDT HKT HST IDT IST JST KST MDT MEST MET MSK MST NDT NST NZDT NZST PDT \
+    PKT PST SAST SST UTC WAT WEST WET WIB WIT WITA";
 
 /// What a key in a column of times starts with: an offset from UTC, or one of two marks.
 pub(crate) type Zone = [u8; 4];
@@ -114,29 +120,61 @@ fn take_fraction(text: &mut &[u8]) -> Option<u32> {
     Some(nanos)
 }
 
-/// In seconds east of UTC.
+/// In seconds east of UTC. Nothing may follow the zone but its name, as Java and Go write that.
 fn parse_offset(text: &[u8]) -> Option<i32> {
-    let text = text.strip_prefix(b" ").unwrap_or(text);
-    let (offset, name) = match text {
-        [b'Z' | b'z', name @ ..] | [b'U', b'T', b'C', name @ ..] => (0, name),
+    let (zone, rest) = (text.strip_prefix(b" ").unwrap_or(text), &mut &[][..]);
+    let offset = match zone {
+        [b'Z' | b'z', name @ ..] | [b'U', b'T', b'C', name @ ..] => {
+            *rest = name;
+            0
+        }
         _ => {
-            let (sign, rest) = (if text.starts_with(b"-") { -1 } else { 1 }, &mut &*text);
-            let hours = take_number(rest, b"+-", 2).filter(|&hours| hours < 24)?;
-            let [minutes, seconds] = [(); 2].map(|()| {
-                take_number(rest, b":", 2).or_else(|| take_number(rest, b"", 2)).unwrap_or(0)
-            });
-            let size = (minutes.max(seconds) < 60).then_some(3600 * hours + 60 * minutes + seconds);
-            (sign * size? as i32, *rest)
+            *rest = zone;
+            take_offset(rest)?
         }
     };
-    // The zone's name adds nothing to its offset. Java writes `[Europe/Paris]`, and Go ` CET`.
-    let is_name = match name {
-        [] | [b'[', .., b']'] => true,
-        [b' ', short @ ..] => {
-            let fits = |byte: &u8| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'+' | b'-');
-            (3..=5).contains(&short.len()) && short.iter().all(fits)
-        }
+    let is_of_go = text.len() - rest.len() == " +0100".len() && text.starts_with(b" ");
+    let is_name = match *rest {
+        [] => true,
+        [b'[', name @ .., b']'] => is_zone_id(name, offset),
+        [b' ', name @ ..] if is_of_go => is_short_name(without_monotonic_reading(name), offset),
         _ => false,
     };
     is_name.then_some(offset)
+}
+
+/// It takes no seconds, which would make `08:00:00-12:00:00` a time.
+fn take_offset(text: &mut &[u8]) -> Option<i32> {
+    let sign = if text.starts_with(b"-") { -1 } else { 1 };
+    let hours = take_number(text, b"+-", 2).filter(|&hours| hours < 24)?;
+    let minutes = take_number(text, b":", 2).or_else(|| take_number(text, b"", 2)).unwrap_or(0);
+    (minutes < 60).then_some(sign * (3600 * hours + 60 * minutes) as i32)
+}
+
+/// Such as `Europe/Paris`, `UTC` or `GMT+02:00`.
+fn is_zone_id(name: &[u8], offset: i32) -> bool {
+    let fits = |byte: &u8| byte.is_ascii_alphanumeric() || b"/_+-".contains(byte);
+    let is_in =
+        |area: &str| name.strip_prefix(area.as_bytes()).is_some_and(|it| it.starts_with(b"/"));
+    let numeric = name.strip_prefix(b"UTC").or(name.strip_prefix(b"GMT"));
+    (AREAS.split(' ').any(is_in) && name.iter().all(fits))
+        || [Some(name), numeric].into_iter().flatten().any(|name| is_short_name(name, offset))
+}
+
+/// Such as `CET`, or for a zone that has no such name its offset again.
+fn is_short_name(mut name: &[u8], offset: i32) -> bool {
+    SHORT_NAMES.split(' ').any(|known| known.as_bytes() == name)
+        || (take_offset(&mut name) == Some(offset) && name.is_empty())
+}
+
+/// Go prints `time.Now()` with an ending such as ` m=+4711.000112`.
+fn without_monotonic_reading(name: &[u8]) -> &[u8] {
+    match name.split_at(name.iter().position(|&byte| byte == b' ').unwrap_or(0)) {
+        (short, [b' ', b'm', b'=', b'+' | b'-', seconds @ ..])
+            if seconds.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'.')) =>
+        {
+            short
+        }
+        _ => name,
+    }
 }

@@ -738,7 +738,8 @@ paths:
       summary: Enrols devices or replaces their tokens, all or none
       description: |
         A new device may name a region that doesn't exist yet. For one that was enrolled before, a
-        region that neither exists nor is its own already is 404.
+        region that neither exists nor is its own already is 404. A refusal that is only repeated
+        for its `Idempotency-Key` has the header `cellsync-refused-before`.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:

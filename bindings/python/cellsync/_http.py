@@ -13,7 +13,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from ._convert import to_json
-from .errors import CloudError, ConflictError, ForbiddenError, InvalidError, NotFoundError
+from .errors import CloudError, ConflictError, Error, ForbiddenError, InvalidError, NotFoundError
 
 _ERRORS = {
     400: InvalidError,
@@ -32,7 +32,14 @@ _SMALL_BODY_BYTES = 16 << 10
 # How long a node may be silent at first. A download has longer, as an export can't be resumed.
 _FIRST_SILENCE_S = 15.0
 _FIRST_STREAM_SILENCE_S = 120.0
+# A URL that asks for a longer pause is passed over meanwhile.
+_SHORT_PAUSE_S = 5.0
 _RUNNING = 202
+# A node's refusals that hold for every copy of a request. Any other says nothing of earlier ones.
+_FINAL = (400, 404, 409, 413)
+# The ends of the routes that take a POST, and change nothing.
+_READS = ("/search", "/list", "/count", "/lookup")
+_REFUSED_BEFORE = "cellsync-refused-before"
 # An answer that only says that a write is done is empty, or has one of these fields.
 _ECHOED = {"metric", "captures", "regions", "wipe"}
 # A node ends a stream with this mark and its length in 8 bytes, if the header asks for that.
@@ -103,10 +110,22 @@ class Connection:
         if not is_from_node:
             raise CloudError(f"what answered at {self.url} is not a cellsync node")
 
-    def call_with(
-        self, method: str, path: str, body: bytes | None, *, request_key: str | None = None
-    ) -> dict[str, Any]:
-        return self._decode(self._send(method, path, body, request_key=request_key))
+    def call_with(self, method: str, path: str, body: bytes | None) -> dict[str, Any]:
+        return self._decode(self._send(method, path, body))
+
+    def call_as(self, request_key: str, method: str, path: str, body: bytes) -> dict[str, Any]:
+        """A call whose repeats get its first success, but are tried anew after a refusal.
+
+        A refusal is final for its key. So each repeat goes through the same row of keys, up to the
+        first that the cloud has not refused before.
+        """
+        refusals = 0
+        while True:
+            key = f"{request_key}-{refusals}" if refusals else request_key
+            response = self._send(method, path, body, request_key=key)
+            if _REFUSED_BEFORE not in response.headers:
+                return self._decode(response)
+            refusals += 1
 
     def download(self, path: str) -> bytes:
         """An answer that is no JSON, and that its caller checks."""
@@ -160,15 +179,20 @@ class Connection:
         # The last URL that is tried may be down, while another has shown what is wrong.
         refusal: tuple[int, urllib3.BaseHTTPResponse] | None = None
         failure: urllib3.exceptions.HTTPError | None = None
+        is_write = method != "GET" and not f"/{path}".partition("?")[0].endswith(_READS)
+        is_in_doubt = False
+        not_before: dict[str, float] = {}
+        patience_s = self._timeout_s
         while True:
-            url, turn = f"{self.url}/v1/{path}", self._turn
+            turn = self._turn
+            base = self._urls[turn % len(self._urls)]
             read_s = min(silence_s, self._timeout_s) if pauses else self._timeout_s
             # urllib3 sends each piece of a body under the timeout for connecting.
             connect_s = read_s if body and len(body) > _SMALL_BODY_BYTES else _CONNECT_S
             try:
                 response = self._http.request(
                     method,
-                    url,
+                    f"{base}/v1/{path}",
                     io.BytesIO(body) if body else None,
                     headers=headers,
                     redirect=False,
@@ -182,26 +206,70 @@ class Connection:
                     raise urllib3.exceptions.ProtocolError("its answer broke off")
                 if response.status == _RUNNING:
                     self._check_origin(self._decode(response).get("state") == "running")
+                    is_in_doubt = is_write
                     continue
                 if response.status not in _TRANSIENT or not pauses:
-                    return response
+                    break
+                is_in_doubt |= is_write and response.status >= 500
                 response.drain_conn()
                 refusal = turn, response
-                asked = urllib3.Retry().get_retry_after(response) or 0
+                asked = _pause_asked(response)
             except urllib3.exceptions.HTTPError as error:
                 if not _is_of_dead_node(error):
                     refusal, failure = None, error
+                    is_in_doubt |= is_write and not _remedy(error)
                 if refusal and not pauses:
                     self._turn, response = refusal
-                    return response
+                    break
                 if not pauses:
                     cause = failure or error
                     raise CloudError(f"cannot reach the cloud: {cause}{_remedy(cause)}") from cause
                 if _is_silence(error):
                     silence_s *= 2  # So that a cloud which is only slow gets its time.
                 asked = 0
-            self._turn = turn + 1
-            time.sleep(max(pauses.pop(0), asked))
+            if asked > _SHORT_PAUSE_S:
+                not_before[base], asked = time.monotonic() + asked, 0
+            wait_s, next_turn = self._soonest(turn, not_before)
+            if wait_s > patience_s:
+                break
+            self._turn, patience_s = next_turn, patience_s - wait_s
+            time.sleep(max(pauses.pop(0), asked, wait_s))
+        if is_in_doubt and 300 <= response.status < 500:
+            self._check_final(response)
+        return response
+
+    def _soonest(self, turn: int, not_before: dict[str, float]) -> tuple[float, int]:
+        """How long to wait for the first URL after `turn` that may be asked, and its turn."""
+        now, count = time.monotonic(), len(self._urls)
+        return min(
+            (max(0.0, not_before.get(self._urls[later % count], now) - now), later)
+            for later in range(turn + 1, turn + 1 + count)
+        )
+
+    def _check_final(self, response: urllib3.BaseHTTPResponse) -> None:
+        """Keep the refusal of a write's retry from saying that nothing has changed."""
+        try:
+            self._decode(response)
+        except Error as error:
+            if response.status not in _FINAL or not _is_nodes_error(response):
+                raise CloudError(
+                    f"{error}. That was the answer to a retry, and an earlier try may have taken "
+                    "effect"
+                ) from error
+
+
+def _is_nodes_error(response: urllib3.BaseHTTPResponse) -> bool:
+    try:
+        return isinstance(response.json()["error"]["message"], str)
+    except (ValueError, KeyError, TypeError):
+        return False
+
+
+def _pause_asked(response: urllib3.BaseHTTPResponse) -> float:
+    try:
+        return urllib3.Retry().get_retry_after(response) or 0
+    except urllib3.exceptions.InvalidHeader:
+        return 0
 
 
 def _is_of_dead_node(error: urllib3.exceptions.HTTPError) -> bool:

@@ -260,7 +260,7 @@ class Cloud:
         *,
         unless_written_since: int | None = None,
     ) -> Written:
-        """Replace the payloads of up to 10,000 records, all or none. The rest is as for `upsert`."""
+        """Replace the payloads of up to 10,000 records, all or none. Otherwise as `upsert`."""
         if isinstance(ids, set | frozenset) and len(ids) > 1:
             raise InvalidError("ids must be in the payloads' order, and a set has none")
         names = as_names(ids)
@@ -604,7 +604,7 @@ class Cloud:
         tokens: dict[str, str] = {}
         for names, body in enrolment_requests(devices, replace, first):
             try:
-                answer = self._http.call_with("POST", "devices", body, request_key=key)
+                answer = self._http.call_as(key, "POST", "devices", body)
             except Error as error:
                 if not tokens:
                     raise

@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from cellsync import CloudError, Device, InvalidError
+from cellsync import CloudError, ConflictError, Device, InvalidError
 from cellsync.cloud import Cloud
 
 
@@ -23,6 +23,21 @@ def test_a_repeat_of_a_failed_enrolment_gives_every_token(cloud: Cloud, tmp_path
         with Device.open(tmp_path / name, cloud=cloud.url, token=tokens[name]) as device:
             assert device.add([[1.0] * 16], keys=["a"]) == [f"{name}/a"]
             device.sync()
+
+
+def test_a_repeat_is_tried_anew_after_each_refusal(cloud: Cloud) -> None:
+    def enroll() -> dict[str, str]:
+        return cloud.enroll_many({"t": "north"}, request_key="job")
+
+    with pytest.raises(ConflictError, match="no dim"):
+        enroll()
+    cloud.set_collection(16)
+    cloud.enroll("t", "north")
+    for _ in range(2):
+        with pytest.raises(ConflictError, match="enrolled already"):
+            enroll()
+    cloud.revoke("t")
+    assert enroll() == enroll()
 
 
 def test_only_a_new_request_key_replaces_tokens_again(cloud: Cloud) -> None:

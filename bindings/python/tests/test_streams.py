@@ -75,3 +75,34 @@ def test_a_login_page_with_a_state_is_no_answer(call: Callable[[Cloud], object])
     reply = OK + b'\r\n{"login": "https://portal", "state": "xyz"}'
     with answering(reply) as cloud, pytest.raises(cellsync.CloudError, match="not a cell"):
         call(cloud)
+
+
+def refusal(status: int, header: bytes = b"") -> bytes:
+    return b'HTTP/1.0 %d No\r\n%b\r\n{"error": {"message": "no"}}' % (status, header)
+
+
+def test_a_pause_that_would_pass_the_timeout_ends_the_call() -> None:
+    closed = refusal(503, b"Retry-After: 3600\r\n")
+    with answering(closed) as cloud, pytest.raises(cellsync.CloudError, match=r"^no$"):
+        cloud.status()
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "error"),
+    [
+        (refusal(504), refusal(401), cellsync.CloudError),
+        (b"", b"HTTP/1.0 413 No\r\n\r\n<h1>", cellsync.CloudError),
+        (refusal(429), refusal(401), cellsync.ForbiddenError),
+        (refusal(504), refusal(409), cellsync.ConflictError),
+    ],
+)
+def test_a_retrys_refusal_says_that_nothing_has_changed_only_if_that_is_known(
+    first: bytes, second: bytes, error: type[Exception]
+) -> None:
+    with answering(first, second) as cloud, pytest.raises(error):
+        cloud.revoke("t")
+
+
+def test_a_read_leaves_no_doubt() -> None:
+    with answering(refusal(504), refusal(401)) as cloud, pytest.raises(cellsync.ForbiddenError):
+        cloud.status()

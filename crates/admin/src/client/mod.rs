@@ -13,7 +13,7 @@ use std::error::Error;
 use std::iter::successors;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
@@ -33,6 +33,9 @@ use url::Url;
 use super::{CHECKED_END_HEADER, IDEMPOTENCY_KEY, ORDERS_HEADER, PREFER, RESPOND_ASYNC};
 
 const NOT_A_NODE: &str = "what answered is not a cellsync node";
+const PROXY_LIMIT: &str = "a proxy in front of the cloud limits the size of a request's body";
+/// The ends of the routes that take a POST, and change nothing that a caller sees.
+const READS: [&str; 6] = ["search", "list", "count", "lookup", "preview", "parts"];
 /// An answer that only says that a write is done is empty, or has one of these fields.
 const ECHOED: [&str; 4] = ["metric", "captures", "regions", "wipe"];
 const RETRIES: usize = 7;
@@ -75,6 +78,10 @@ pub enum ClientError {
         /// The cause.
         message: String,
     },
+    /// A write's repeat was turned away, which says nothing of the try before it. So the write's
+    /// outcome is unknown.
+    #[error("{0} was the answer to a retry, and an earlier try may have taken effect")]
+    InDoubt(Box<ClientError>),
     /// There was no whole answer, so a write's outcome is unknown.
     #[error("cannot reach the cloud")]
     Network(#[source] reqwest::Error),
@@ -124,6 +131,28 @@ impl ClientError {
     /// The status that the cloud answered with.
     pub fn status(&self) -> Option<StatusCode> {
         if let ClientError::Refused { status, .. } = self { Some(*status) } else { None }
+    }
+
+    /// Whether something else than a node has answered, such as a gateway with a page of its own.
+    pub fn is_foreign(&self) -> bool {
+        matches!(self, ClientError::Refused { message, .. } if message == NOT_A_NODE)
+    }
+
+    /// Whether the attempt may have reached a node, which may have carried it out.
+    fn leaves_doubt(&self) -> bool {
+        match self {
+            ClientError::Refused { status, .. } => status.is_server_error(),
+            ClientError::Tls { .. } => false,
+            _ => !self.is_of_dead_node(),
+        }
+    }
+
+    /// Whether it refuses only this attempt. A node's other refusals hold for every copy of a request.
+    fn refuses_one_attempt(&self) -> bool {
+        let ClientError::Refused { status, message } = self else { return false };
+        let is_of_node = ![NOT_A_NODE, PROXY_LIMIT].contains(&&message[..]);
+        let is_final = is_of_node && matches!(status.as_u16(), 400 | 404 | 409 | 413);
+        !is_final && !status.is_server_error()
     }
 
     fn is_transient(&self) -> bool {
@@ -200,7 +229,7 @@ impl Client {
             ));
         }
         let (attempts, silences) = (AtomicUsize::new(0), &AtomicU32::new(0));
-        let (turn, body) = (AtomicUsize::new(0), &body);
+        let (turn, body, is_in_doubt) = (AtomicUsize::new(0), &body, AtomicBool::new(false));
         let joint = if path.contains('?') { '&' } else { '?' };
         let model = self.model.as_ref().filter(|_| !method.is_safe() && path != "collection");
         let model = model.map(|name| format!("{joint}model={}", escape(name))).unwrap_or_default();
@@ -235,6 +264,7 @@ impl Client {
                     let response = check(response).await?;
                     return if is_stream(path) { Ok(response) } else { whole(response).await };
                 }
+                is_in_doubt.store(true, Relaxed);
                 done(whole(response).await?).await?;
             }
         };
@@ -247,14 +277,25 @@ impl Client {
             .notify(|error, _| {
                 self.turn.fetch_max(turn.load(Relaxed) + 1, Relaxed);
                 silences.fetch_add(matches!(error, ClientError::Silent).into(), Relaxed);
+                is_in_doubt.fetch_or(error.leaves_doubt(), Relaxed);
                 if !error.is_of_dead_node() {
                     of_live_node = error.of_live_node();
                 }
             })
             .await;
-        // The last URL that was tried may be down, while another has said what is wrong.
-        outcome.map_err(|error| of_live_node.filter(|_| error.is_of_dead_node()).unwrap_or(error))
+        outcome.map_err(|error| {
+            // The last URL that was tried may be down, while another has said what is wrong.
+            let error = of_live_node.filter(|_| error.is_of_dead_node()).unwrap_or(error);
+            if is_in_doubt.load(Relaxed) && is_write(&method, path) && error.refuses_one_attempt() {
+                return ClientError::InDoubt(Box::new(error));
+            }
+            error
+        })
     }
+}
+
+fn is_write(method: &Method, path: &str) -> bool {
+    !(method.is_safe() || method == Method::POST && READS.contains(&last_segment(path)))
 }
 
 async fn check(response: Response) -> Result<Response> {
@@ -264,9 +305,7 @@ async fn check(response: Response) -> Result<Response> {
     }
     let message = match serde_json::from_slice::<ErrorBody>(&body_of(response).await?) {
         Ok(body) => body.error.message,
-        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {
-            "a proxy in front of the cloud limits the size of a request's body".into()
-        }
+        Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => PROXY_LIMIT.into(),
         Err(_) if status.is_server_error() => "a proxy got no answer from the cloud".into(),
         Err(_) => NOT_A_NODE.into(),
     };

@@ -18,8 +18,7 @@ use crate::input::Roster;
 
 /// It fits nginx's default limit on a request's body.
 const REQUEST_BYTES: usize = 1_000_000;
-/// The statuses by which a node says that it has not enrolled the devices. A 401 may answer the
-/// repeat of a request that has.
+/// The statuses by which a node says that it has not enrolled the devices.
 const REFUSALS: [u16; 4] = [400, 403, 409, 413];
 const NAMES_SHOWN: usize = 5;
 
@@ -108,7 +107,8 @@ async fn enroll_new(
         pending.write(&Unfinished { replace, request: Some(request.clone()) })?;
         if let Err(error) = send(cloud, &request, tokens).await {
             // Under the same key, the cloud would repeat its refusal after the cause is put right.
-            let status = error.downcast_ref().and_then(ClientError::status);
+            let refusal = error.downcast_ref::<ClientError>().filter(|it| !it.is_foreign());
+            let status = refusal.and_then(ClientError::status);
             if status.is_some_and(|status| REFUSALS.contains(&status.as_u16())) {
                 match has_replaced {
                     true => pending.write(&Unfinished { replace, request: None })?,

@@ -8,7 +8,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use cellsync_admin::{Action, Assignment, DeviceStatus, Enrolment, Enrolments, Revoked, Tokens};
 use cellsync_protocol::{Digest, Token, routes, v2};
 use cellsync_server::{
@@ -28,6 +28,8 @@ use crate::requests::{Attempt, Scope};
 /// More than the longest poll of release 0.3.0, which has 256 witnesses. This much is read
 /// before the token is known to be good.
 const POLL_BYTES: usize = 64 << 10;
+/// Marks a refusal that is only repeated, and whose cause may have been put right since.
+const REFUSED_BEFORE: &str = "cellsync-refused-before";
 
 pub(super) async fn enroll(
     State(cloud): Shared,
@@ -35,7 +37,7 @@ pub(super) async fn enroll(
     headers: HeaderMap,
     repeats: Repeats,
     body: Body,
-) -> Answer<Json<Tokens>> {
+) -> Answer<Response> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Enrolments { devices } = parse(&body)?;
     check_count(devices.len())?;
@@ -49,7 +51,9 @@ pub(super) async fn enroll(
         let derived = *blake3::keyed_hash(&seed, device.name.as_bytes()).as_bytes();
         control.secret_to_issue(&device.name, derived)
     };
+    let is_tried = AtomicBool::new(false);
     let enroll = async |attempt: Attempt| {
+        is_tried.store(true, Ordering::Relaxed);
         let no_dim = "the collection has no dim yet: import records, or set it with \
                       `cellsync collection --dim N` or PUT /v1/collection";
         let draft = access
@@ -95,7 +99,19 @@ pub(super) async fn enroll(
         }
     };
     let once = repeats.of(Action::Enroll, Scope::Control, &body);
-    let (control, first_regions) = cloud.once_unkept(once, enroll).await?;
+    let (control, first_regions) = match cloud.once_unkept(once, enroll).await {
+        Ok(enrolled) => enrolled,
+        Err(error) => {
+            let error = ApiError::from(error);
+            let is_repeated = error.status.is_client_error()
+                && !is_tried.load(Ordering::Relaxed)
+                && cloud.has_kept_refusal(once).await;
+            return match is_repeated {
+                true => Ok(([(REFUSED_BEFORE, "1")], error).into_response()),
+                false => Err(error),
+            };
+        }
+    };
     let replaced = devices.iter().filter(|device| device.replace).map(|device| &*device.name);
     let replaced = Vec::from_iter(replaced.filter(|name| control.last_secret(name).is_some()));
     if !replaced.is_empty() {
@@ -111,7 +127,7 @@ pub(super) async fn enroll(
         Token { collection, device: device.name.clone(), regions, secret }.expose()
     };
     tracing::info!(devices = devices.len(), "enrolled");
-    Ok(Json(Tokens { tokens: devices.iter().map(token).collect() }))
+    Ok(Json(Tokens { tokens: devices.iter().map(token).collect() }).into_response())
 }
 
 /// The edits of `first` that enrolments call for. One that only replaces a token keeps the filter.

@@ -42,6 +42,15 @@ impl Cloud {
         self.answer_once(request, |_| None, |_| None, write).await
     }
 
+    /// Whether a refusal is kept for the request, as far as the store can say now.
+    pub async fn has_kept_refusal(&self, request: Once<'_>) -> bool {
+        matches!(self.refusals_of(request).find().await, Ok(Some(_)))
+    }
+
+    fn refusals_of(&self, request: Once<'_>) -> Claims<'_> {
+        Claims::new(&self.context, request.scope, Digest::of_value(&(request.id, "refusal")))
+    }
+
     /// Forgets the requests that have passed their retention.
     pub async fn collect_requests(&self) -> Result<()> {
         claims::collect(&self.context).await
@@ -88,7 +97,7 @@ impl Cloud {
             return outcome;
         }
         // A verdict has no cause, so that is stored before it, where no later copy replaces it.
-        let refusals = Claims::new(&self.context, scope, Digest::of_value(&(id, "refusal")));
+        let refusals = self.refusals_of(request);
         let earlier = match self.fate(scope, claim.since, &mut ticket).await? {
             Some(Fate::Refused) => {
                 let first = refusals.find().await?.and_then(|first| first.answer?.repeat(read));

@@ -10,4 +10,4 @@
 
 **Test.** `whatever_an_add_or_an_upsert_accepts_comes_back_from_its_export` and `tests/faults/office/rescued_captures_skip_review.py`.
 
-**Cost.** Jobs that import captures need the flag. A tablet's export from 0.4.0 or earlier has the bytes of a region's, and still passes.
+**Cost.** Jobs that import captures need the flag. A tablet's export from 0.4.0 or earlier has the bytes of a region's, and has [a check of its own](older-tablets-export-skipped-review.md).

@@ -288,15 +288,20 @@ def test_a_folder_gives_what_one_file_would(tmp_path: Path, vectors: Floats) -> 
 
 
 def test_float_ids_among_integers(tmp_path: Path) -> None:
-    def ids_of(*ids: str) -> set[str]:
-        pd.DataFrame({"id": ids, "vector": [[1] * 16] * len(ids)}).to_csv(path, index=False)
-        return set(imported(path))
+    def ids_of(ids: str, *options: str) -> set[str]:
+        frame = pd.DataFrame({"id": ids.split(), "vector": [[1] * 16] * len(ids.split())})
+        frame.to_csv(path, index=False)
+        return set(imported(path, *options))
 
     path = tmp_path / "ids.csv"
-    assert ids_of("1.0", "2.0", "12") == {"1", "2", "12"}
-    assert ids_of("1.0", "1.5", "2") == {"1.0", "1.5", "2"}
+    with pytest.raises(ValueError, match=r"--float-ids text.*--float-ids whole"):
+        ids_of("1.0 2.0 12")
+    assert ids_of("1.0 2.0 12", "--float-ids=whole") == {"1", "2", "12"}
+    assert ids_of("1.0 2.0 12", "--float-ids=text") == {"1.0", "2.0", "12"}
+    assert ids_of("1.0 1.5 2") == {"1.0", "1.5", "2"}
+    assert ids_of("1.0 1.5 a", "--float-ids=whole") == {"1", "1.5", "a"}
     with pytest.raises(ValueError, match="lost digits"):
-        ids_of("1.0", "9007199254740992.0")
+        ids_of("1.0 9007199254740992.0", "--float-ids=whole")
 
 
 def test_a_second_header_of_numbers_is_refused(tmp_path: Path, vectors: Floats) -> None:
@@ -358,7 +363,7 @@ def test_a_csv_column_has_one_type(tmp_path: Path) -> None:
         {"asset": "123A", "zip": "12345", "m": None, "ok": False, "tags": [], "note": "NA"},
     ]
     frame = pd.DataFrame(rows).assign(id=[101.0, 102.0], vector=[[1, 0], [0, 1]])
-    lists = ["--list-fields", "tags"]
+    lists = ["--list-fields", "tags", "--float-ids", "whole"]
     for delimiter, encoding in ((",", "utf-8"), (";", "utf-8-sig"), ("\t", "utf-16")):
         frame.to_csv(path := tmp_path / "a.csv", sep=delimiter, encoding=encoding)
         assert imported(path, *lists) == labelled(np.eye(2, dtype="f4"), [101, 102], rows)
@@ -479,7 +484,6 @@ def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:
     numbers, names = ["101", "102"], ["pole-1", "pole-2"]
     files = {
         "1.010000000000000000e+02\n1.020000000000000000e+02\n": numbers,
-        "101.0\n102.0\n": numbers,
         "1.0\n1.1\n": ["1.0", "1.1"],
         "007\n1e5\n": ["007", "1e5"],
         '"a,b"\n"c,d"\n': ["a,b", "c,d"],
@@ -504,11 +508,14 @@ def test_ids_as_people_save_them(tmp_path: Path, vectors: Floats) -> None:
         "0,pole-1\n1,pole-2\n": "2 columns",
         ",0\n0,pole-1\n1,pole-2\n": "2 columns",
         "id\n1.2e+17\n1.3e+17\n": "lost digits",
+        "id\n101.0\n102.0\n": "--float-ids",
     }
     for text, cause in refused.items():
         beside.write_text(text)
         with pytest.raises(ValueError, match=cause):
             imported(path, "--ids", str(beside))
+    whole = imported(path, "--ids", str(beside), "--float-ids=whole")
+    assert whole == labelled(vectors[:2], numbers)
     for array, ids in ((np.array([101.0, 102.0]), numbers), (np.array(names, ">U9"), names)):
         np.save(beside := tmp_path / "ids.npy", array)
         assert imported(path, "--ids", str(beside)) == labelled(vectors[:2], ids)

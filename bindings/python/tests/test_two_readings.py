@@ -7,7 +7,12 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+
+from cellsync import Device
+from cellsync.cloud import Cloud
 
 pytestmark = pytest.mark.usefixtures("cloud")
 
@@ -57,7 +62,8 @@ def test_a_column_with_two_readings_needs_a_choice(
         ["{rust,leak}", "{dent}"],
         ["[{'part': 'seal', 'ok': False}]"],
         ["[np.float64(1.5)]"],
-        ["[None, 'rust']"],
+        ["['rust' 'leak', 'dent']"],
+        ["['a' 'b' 'c' ... 'x' 'y' 'z']"],
         ["[ True False]"],
         ["('rust', 'leak')"],
         ["7"],
@@ -133,7 +139,7 @@ def test_an_id_whose_point_may_mark_thousands_is_refused(tmp_path: Path) -> None
     with pytest.raises(ValueError, match="may mark thousands"):
         payloads(path)
     path.write_text("id;vector\n0.000;[1, 2]\n110.000;[2, 1]\n")
-    assert sorted(payloads(path)) == ["0", "110"]
+    assert sorted(payloads(path, "--float-ids=whole")) == ["0", "110"]
 
 
 def test_no_lines_are_matched_with_partitioned_rows(tmp_path: Path) -> None:
@@ -189,3 +195,120 @@ def test_a_deeply_nested_npy_header_is_refused(tmp_path: Path) -> None:
     (path := tmp_path / "a.npy").write_bytes(start + header + bytes(8))
     with pytest.raises(ValueError, match="nested"):
         payloads(path)
+
+
+def test_lists_are_read_as_python_and_numpy_print_them(tmp_path: Path) -> None:
+    values: list[Any] = [
+        ["a, b", "it's", "nan"],
+        [None, "x"],
+        {"a": None, "b": "y"},
+        [[1, 2], [3, 4]],
+    ]
+    cells = [str(np.array(values[0])), str(values[1]), "{'a': nan, 'b': 'y'}"]
+    cells.append(str(np.array(values[3])))
+    assert column(tmp_path, ",", cells, "--list-fields", "x") == values
+    pd.DataFrame({"x": cells, "vector": [[1, 2]] * 4}).to_parquet(path := tmp_path / "a.parquet")
+    with pytest.raises(ValueError, match="--list-fields is for CSV"):
+        payloads(path, "--list-fields", "x")
+
+
+@pytest.mark.parametrize("form", ["parquet", "csv", "json"])
+def test_exported_payloads_come_back_from_a_data_frame(
+    cloud: Cloud, tmp_path: Path, form: str
+) -> None:
+    old = dict(enumerate(['a "b"\nc', "17", 17, True, ["dent"], {"a": 1}, '{"a": 1}', None]))
+    cloud.upsert("old", list(map(str, old)), [[1, 2]] * len(old), list(old.values()))
+    export = ["cellsync", "export", "--region=old", "--no-vectors", str(tmp_path / "old.parquet")]
+    subprocess.run(export, capture_output=True, timeout=100, check=True)
+    vectors, path = [[2.0, 1.0]] * len(old), tmp_path / f"new.{form}"
+    frame = pd.read_parquet(export[-1]).assign(vector=vectors)
+    options = {"orient": "records", "lines": True} if form == "json" else {"index": False}
+    getattr(frame, f"to_{form}")(path, **options)
+    with pytest.raises(ValueError, match="--json-payloads"):
+        payloads(path)
+    expected = {str(id_): payload for id_, payload in old.items()}
+    assert payloads(path, "--json-payloads") == expected
+    assert payloads(path, "--text-fields", "payload")["4"] == '["dent"]'
+
+    still_marked = pq.read_table(export[-1]).append_column("vector", pa.array(vectors))
+    pq.write_table(still_marked, path := tmp_path / "marked.parquet")
+    assert payloads(path) == payloads(path, "--json-payloads") == expected
+
+
+def test_one_plain_text_shows_that_payloads_are_not_json(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"payload": ["17", "rust"], "vector": [[1, 2]] * 2})
+    frame.to_parquet(path := tmp_path / "a.parquet")
+    assert payloads(path) == {"0": "17", "1": "rust"}
+    with pytest.raises(ValueError, match=r"row 1.*is not JSON"):
+        payloads(path, "--json-payloads")
+
+
+def test_an_ids_file_with_its_heading_twice_is_refused(tmp_path: Path) -> None:
+    np.save(path := tmp_path / "a.npy", np.eye(2))
+    (ids := tmp_path / "ids.csv").write_text("id,id\n1,a\n2,b\n")
+    with pytest.raises(ValueError, match="two columns"):
+        payloads(path, "--ids", ids)
+
+
+def test_tablets_rows_pass_a_review_unasked_only_as_records_or_corrections(
+    cloud: Cloud, tmp_path: Path
+) -> None:
+    def needs_consent(id_: str, vector: list[float]) -> bool:
+        (path := tmp_path / "a.jsonl").write_text(json.dumps({"id": id_, "vector": vector}))
+        command = ["cellsync", "import", str(path), "--region=r", "--overwrite", "--dry-run"]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=100)
+        assert (done.returncode != 0) == ("--share-captures" in done.stderr), done.stderr
+        return done.returncode != 0
+
+    cloud.set_collection(2, dtype="f16")
+    subprocess.run(["cellsync", "collection", "--captures", "hold"], timeout=100, check=True)
+    token = cloud.enroll("t", "r")
+    assert needs_consent("t/held", [0.1, 0.7])
+    cloud.upsert("r", ["t/record"], [[1, 2]])
+    with Device.open(tmp_path / "t", cloud=cloud.url, token=token) as device:
+        device.add([[0.1, 0.7]], keys=["held"])
+        device.sync()
+    assert needs_consent("t/held", [0.1, 0.7])
+    assert needs_consent("t/unsent", [1, 2])
+    for id_ in ("t/held", "t/record", "manuals/7"):
+        assert not needs_consent(id_, [1, 2])
+
+
+def test_categories_in_folders_names_are_text_or_refused(tmp_path: Path) -> None:
+    def saved(*bays: str) -> Path:
+        frame = pd.DataFrame({"bay": pd.Categorical(bays), "id": bays, "vector": [[1, 2]] * 2})
+        frame.to_parquet(parts := tmp_path / bays[1], partition_cols=["bay"], index=False)
+        return parts
+
+    assert payloads(saved("1", "a")) == {"1": {"bay": "1"}, "a": {"bay": "a"}}
+    with pytest.raises(ValueError, match=r"astype\(str\)"):
+        payloads(saved("1", "2"))
+
+
+def test_a_map_with_two_values_for_a_key_is_refused(tmp_path: Path) -> None:
+    tags = pa.array([[("k", 1), ("k", 2)]], pa.map_(pa.string(), pa.int8()))
+    pq.write_table(pa.table({"vector": [[1, 2]], "tags": tags}), path := tmp_path / "a.parquet")
+    with pytest.raises(ValueError, match='"k" has two values'):
+        payloads(path)
+
+
+def test_a_float16_keeps_its_shortest_decimal(tmp_path: Path) -> None:
+    depths, vectors = np.array([0.1, 3.14, 65504], "f2"), np.ones((3, 2))
+    np.savez(npz := tmp_path / "a.npz", vector=vectors, depth=depths)
+    table = pa.table({"vector": vectors.tolist(), "depth": depths})
+    pq.write_table(table, parquet := tmp_path / "a.parquet")
+    expected = {"0": {"depth": 0.1}, "1": {"depth": 3.14}, "2": {"depth": 65504}}
+    assert payloads(npz) == payloads(parquet) == expected
+
+
+def test_int96_timestamps_keep_their_nanoseconds(tmp_path: Path) -> None:
+    def saved(**times: str) -> Path:
+        columns = {name: np.array([np.datetime64(time)]) for name, time in times.items()}
+        table, path = pa.table({"vector": [[1, 2]], **columns}), tmp_path / "a.parquet"
+        pq.write_table(table, path, use_deprecated_int96_timestamps=True)
+        return path
+
+    fine, far = "2024-03-05T14:07:09.123456789", "9999-12-31T00:00:00"
+    assert payloads(saved(at=fine)) == {"0": {"at": fine}}
+    with pytest.raises(ValueError, match="both nanoseconds and years"):
+        payloads(saved(at=fine, until=far))

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use cellsync_index::RawJson;
 use cellsync_server::Vector;
+use half::f16;
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
@@ -234,24 +235,38 @@ pub fn list_json(cell: &str) -> Result<RawJson<'static>> {
     }
 }
 
-/// pandas writes a list or a dict as Python prints it. Without escapes, only the quotes differ.
+/// pandas writes a list or a dict as Python prints it, and an array as NumPy does, with only spaces
+/// between its items, such as `[1.  2.5]` or `['a' 'b']`. Strings with escapes are not read.
 fn from_python(text: &str) -> Option<RawJson<'static>> {
-    let is_plain = !text.contains(['"', '\\']);
-    let json = match text.contains('\'') {
-        true => text.replace('\'', "\""),
-        false => text.replace("nan", "null").replace("None", "null"),
-    };
-    is_plain.then(|| RawJson::parse(&json).ok().or_else(|| from_numpy(text)))?
-}
-
-/// NumPy prints numbers with only spaces between them, such as `[1.  2.5]`.
-fn from_numpy(text: &str) -> Option<RawJson<'static>> {
-    let items = text.strip_prefix('[')?.strip_suffix(']')?.split_whitespace();
-    let number = |item| match item {
-        "nan" | "inf" | "-inf" => Some("null".to_owned()),
-        _ => respelled(item),
-    };
-    RawJson::parse(&format!("[{}]", items.map(number).collect::<Option<Vec<_>>>()?.join(","))).ok()
+    const MARKS: [char; 6] = ['[', ']', '{', '}', ',', ':'];
+    let (mut tokens, mut rest) = (Vec::new(), text);
+    while let Some(first) = rest.chars().next() {
+        let end = match first {
+            '\'' | '"' => rest[1..].find(first)? + 2,
+            _ if MARKS.contains(&first) => 1,
+            _ => rest.find(|c: char| c.is_whitespace() || MARKS.contains(&c)).unwrap_or(rest.len()),
+        };
+        let token = &rest[..end];
+        tokens.push(match token {
+            _ if token.contains('\\') => return None,
+            "nan" | "inf" | "-inf" | "None" => "null".to_owned(),
+            _ if token.starts_with(['\'', '"']) => {
+                serde_json::to_string(&token[1..end - 1]).ok()?
+            }
+            _ => respelled(token).unwrap_or_else(|| token.to_owned()),
+        });
+        rest = rest[end..].trim_start();
+    }
+    let is_array = tokens.iter().all(|token| token != "," && token != "{");
+    let mut json = tokens.first()?.clone();
+    for (before, token) in tokens.iter().zip(&tokens[1..]) {
+        if !before.ends_with(['[', '{', ',', ':']) && !token.starts_with([']', '}', ',', ':']) {
+            // Python would join two strings that have no comma between them.
+            json.push(is_array.then_some(',')?);
+        }
+        json += token;
+    }
+    RawJson::parse(&json).ok()
 }
 
 /// The digits of a whole number that was written as a float, such as `101.0` or `1.01e+02`. One
@@ -263,9 +278,20 @@ pub fn whole_number(text: &str) -> Option<String> {
     ((value.abs() as u64).to_string().len() <= digits).then(|| (value as i64).to_string())
 }
 
-/// What a column's ids have been.
+/// What an id such as `4.0` is meant as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FloatIds {
+    /// The id 4, which was saved as a float
+    Whole,
+    /// The id 4.0
+    Text,
+}
+
+/// What a column's ids have been. That may get an id refused, but never changes how it is spelt, or
+/// a later file with other rows would miss its record.
 #[derive(Clone, Copy, Default)]
 pub struct IdTally {
+    floats: Option<FloatIds>,
     has_numbers: bool,
     /// With one such as `2.5`, `2.0` is a name too.
     has_fractions: bool,
@@ -281,6 +307,10 @@ fn is_whole_float(cell: &str) -> bool {
 }
 
 impl IdTally {
+    pub fn new(floats: Option<FloatIds>) -> IdTally {
+        IdTally { floats, ..IdTally::default() }
+    }
+
     pub fn add(&mut self, cell: &str) {
         let cell = cell.trim();
         match CellType::of(cell) {
@@ -309,17 +339,26 @@ impl IdTally {
         let is_scientific = cell.contains(['e', 'E'])
             && (cell.contains('+') || cell.contains('.') && cell.contains('-'))
             && cell.replace(',', ".").parse::<f64>().is_ok();
-        if are_numbers && !self.has_fractions && is_whole_float(cell) || is_scientific {
+        let may_be_floats = are_numbers && !self.has_fractions || self.floats.is_some();
+        if self.floats != Some(FloatIds::Text)
+            && (may_be_floats && is_whole_float(cell) || is_scientific)
+        {
             ensure!(
                 self.has_plain_floats || !is_grouped_by_points(cell),
                 "the point in the id {cell} may mark thousands: save the ids as integers"
             );
-            return whole_number(cell).with_context(|| {
+            let whole = whole_number(cell).with_context(|| {
                 format!(
                     "the id {cell:.40} was saved as a float, and is not whole or may have lost \
                      digits: save the ids as text or integers"
                 )
-            });
+            })?;
+            ensure!(
+                is_scientific || self.floats.is_some(),
+                "the id {cell:.40} may be a name, or {whole} saved as a float: give \
+                 --float-ids text to keep it, or --float-ids whole to make it {whole}"
+            );
+            return Ok(whole);
         }
         Ok(cell.to_owned())
     }
@@ -330,6 +369,14 @@ impl IdTally {
 pub fn float32_json(value: f32) -> Value {
     let is_small = value.abs() < 24f32.exp2();
     value.to_string().parse().ok().filter(|_| is_small).unwrap_or(f64::from(value)).into()
+}
+
+/// The same for a float16.
+pub fn float16_json(value: f16) -> Value {
+    let exact = f64::from(value);
+    let rounded = (0..5).filter_map(|decimals| format!("{exact:.decimals$e}").parse().ok());
+    let mut alike = rounded.filter(|&rounded| f16::from_f64(rounded) == value);
+    alike.next().filter(|_| exact.fract() != 0.0).unwrap_or(exact).into()
 }
 
 pub fn parse_float(text: &str) -> Result<f32> {

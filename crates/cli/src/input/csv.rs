@@ -120,6 +120,9 @@ impl Csv {
             csv.name_columns(&names, fields)?;
             csv.check_rivals(&names, fields)?;
         } else {
+            if let Some(name) = fields.list_fields().next() {
+                bail!("it has no header, and so no column {name:?}, which --list-fields names");
+            }
             let values = width - usize::from(names.last() == Some(&""));
             let unnamed = |position| Column { position, name: String::new(), holds: Holds::Text };
             (csv.vector, csv.columns) =
@@ -158,11 +161,13 @@ impl Csv {
             if self.vector.contains(&position) {
                 continue;
             } else if is_index && takes_index {
-                self.index = Some(column(Holds::Ids(IdTally::default())));
-            } else if fields.text_fields().any(|text| text == name) {
+                self.index = Some(column(Holds::Ids(IdTally::new(fields.float_ids))));
+            } else if fields.text_fields().any(|text| text == name)
+                || name == "payload" && fields.json_payloads && fields.wants(name)
+            {
                 self.columns.push(column(Holds::Text));
             } else if fields.may_be_id(name) {
-                self.columns.push(column(Holds::Ids(IdTally::default())));
+                self.columns.push(column(Holds::Ids(IdTally::new(fields.float_ids))));
             } else if fields.wants(name) && fields.list_fields().any(|list| list == name) {
                 self.columns.push(column(Holds::Lists));
             } else if fields.wants(name) && is_index {
@@ -231,7 +236,9 @@ impl Csv {
         }
         for Column { name, holds, .. } in &self.columns {
             if let Holds::Values(tally) = holds {
-                tally.check(self.delimiter).with_context(|| format!("the column {name:?}"))?;
+                let or_json = if name == "payload" { " (--json-payloads reads JSON)" } else { "" };
+                let checked = tally.check(self.delimiter);
+                checked.with_context(|| format!("the column {name:?}{or_json}"))?;
                 if let Some(cell) = tally.first_text_in_brackets() {
                     note(format!(
                         "the column {name:?} is read as text, since {cell:.40?} is not JSON: \
@@ -326,7 +333,7 @@ impl Csv {
         let field = |column: &Column| Ok((column.name.clone(), column.json(row)?));
         let fields = self.columns.iter().map(field).collect::<Result<_>>()?;
         let index = self.index.as_ref().map(|index| index.json(row)).transpose()?;
-        Ok(Entry { vector, fields, index, origin: None })
+        Ok(Entry { vector, fields, index, ..Entry::default() })
     }
 }
 

@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::IdSource;
 use super::captures::{CAPTURE_FIELDS, Capture, are_fields_of_a_capture};
-use super::cells::{list_len, whole_number};
+use super::cells::{FloatIds, list_len, parse_json, whole_number};
 
 const VECTOR_NAMES: [&str; 5] = ["vector", "embedding", "embeddings", "emb", "values"];
 const COMMENT_MARKS: [char; 4] = ['#', '%', '/', '!'];
@@ -53,6 +53,14 @@ pub struct Fields {
     /// [1 2]. In other columns only JSON is a list
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     list_fields: Vec<String>,
+    /// Read the text in the field `payload` as JSON, as when an export has been through a data frame
+    // Off by default, as a payload may be plain text. It gains no speed. Turn it on for such an
+    // export. See journal/bugs/data-frame-changed-exported-payloads.md.
+    #[arg(long)]
+    pub json_payloads: bool,
+    /// What an id such as 4.0 is, in a CSV or --ids file [default: text, beside ids such as 4.1]
+    #[arg(long, value_enum, value_name = "KIND")]
+    pub float_ids: Option<FloatIds>,
     /// Whether the usual names will do for a row that lacks `vector_field`.
     #[arg(skip)]
     or_usual: bool,
@@ -229,8 +237,17 @@ impl Fields {
         Ok(Sorted { id: id.map(|id| (id, source)), capture, for_payload: fields })
     }
 
-    /// The payload that `fields` make up, and whether it is an object that they hold as text.
-    pub fn payload(&self, mut fields: Object) -> Result<(String, bool)> {
+    pub fn keeps_payloads_as_text(&self) -> bool {
+        self.text_fields().any(|name| name == "payload")
+    }
+
+    pub fn says_how_to_read_payloads(&self) -> bool {
+        self.json_payloads || self.keeps_payloads_as_text()
+    }
+
+    /// The payload that `fields` make up, and whether it is an object that was found in their text.
+    /// A field `payload` that `is_json` by its file's own word has been read as JSON already.
+    pub fn payload(&self, mut fields: Object, is_json: bool) -> Result<(String, bool)> {
         let (json, was_text) = match fields.remove("payload") {
             Some(payload) => {
                 let names: Vec<_> = fields.keys().collect();
@@ -238,6 +255,13 @@ impl Fields {
                     names.is_empty(),
                     "it has a payload and also {names:?}: give --payload-fields"
                 );
+                if self.json_payloads && !is_json && payload.0.starts_with('"') {
+                    let text: String = serde_json::from_str(&payload.0)?;
+                    let json = parse_json(&text).with_context(|| {
+                        format!("its payload {text:.40?} is not JSON, as --json-payloads says")
+                    })?;
+                    return Ok((serde_json::from_str::<Payload>(&json.0)?.0, false));
+                }
                 match self.object_as_text(&payload.0) {
                     Some(object) => (object, true),
                     None => (payload.0.into_owned(), false),
@@ -255,7 +279,7 @@ impl Fields {
 
     /// Payloads seldom share one schema, so they are often saved as JSON text.
     fn object_as_text(&self, json: &str) -> Option<String> {
-        let is_kept = self.text_fields().any(|name| name == "payload");
+        let is_kept = self.says_how_to_read_payloads();
         let text = (may_be_object_as_text(json) && !is_kept).then(|| serde_json::from_str(json));
         text?.ok().filter(|text: &String| is_object(text))
     }

@@ -85,11 +85,15 @@ impl Format {
 
 /// Opens a file of vectors, or a folder of Parquet files.
 pub(super) fn open(path: &Path, given: Option<Format>, fields: &Fields) -> Result<Box<dyn Source>> {
-    if path.is_dir() {
-        return Ok(Box::new(Parquet::open_folder(path, fields)?));
-    }
     let vecs = |element| Vecs::open(seekable(path)?, element);
-    let format = Format::by_content(path)?.or(given).map_or_else(|| Format::by_name(path), Ok)?;
+    let format = match path.is_dir() {
+        true => Format::Parquet,
+        false => Format::by_content(path)?.or(given).map_or_else(|| Format::by_name(path), Ok)?,
+    };
+    ensure!(
+        format == Format::Csv || fields.list_fields().next().is_none(),
+        "--list-fields is for CSV: in other formats, save the lists as lists"
+    );
     ensure!(
         format == Format::Csv || fields.text_fields().all(|name| name == "payload"),
         "--text-fields is for CSV, and in other formats only for the field `payload`"
@@ -97,6 +101,7 @@ pub(super) fn open(path: &Path, given: Option<Format>, fields: &Fields) -> Resul
     Ok(match format {
         Format::Npy => Box::new(Npy::new(Array::open(seekable(path)?)?)?),
         Format::Npz => Box::new(Npz::open(seekable(path)?, fields)?),
+        Format::Parquet if path.is_dir() => Box::new(Parquet::open_folder(path, fields)?),
         Format::Parquet => Box::new(Parquet::open(seekable(path)?, fields)?),
         Format::Jsonl => Box::new(Jsonl::open(Text::open(path)?)?),
         Format::Csv => Box::new(Csv::open(Text::open(path)?, fields)?),

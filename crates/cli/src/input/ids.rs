@@ -4,8 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::cells::IdTally;
-use super::fields::id_text;
+use super::cells::{FloatIds, IdTally};
+use super::fields::{check_distinct, id_text};
 use super::format::{Format, extension, seekable};
 use super::npy::Array;
 use super::{Origin, Stream, Text};
@@ -30,7 +30,7 @@ pub struct Layout {
 }
 
 impl Ids {
-    pub fn open(path: &Path, has_header: bool) -> Result<Ids> {
+    pub fn open(path: &Path, has_header: bool, floats: Option<FloatIds>) -> Result<Ids> {
         match Format::by_content(path)? {
             Some(Format::Npy) => return Ok(Ids::Array(Array::open(seekable(path)?)?)),
             Some(_) => bail!("ids must be in a text, CSV or .npy file"),
@@ -39,7 +39,7 @@ impl Ids {
         let text = Text::open(path)?;
         let is_csv = ["csv", "tsv"].contains(&&extension(path)[..]);
         let layout = Layout::of(&text, is_csv, has_header)?;
-        let mut tally = IdTally::default();
+        let mut tally = IdTally::new(floats);
         for cell in layout.cells(&text)? {
             tally.add(&cell?.1);
         }
@@ -75,9 +75,11 @@ impl Layout {
             let skipped = usize::from(delimiter == b'\t' && lines.len() > 1);
             lines[skipped..].iter().all(|line| line.as_bytes().contains(&delimiter))
         };
-        let is_quoted = lines.iter().any(|line| line.starts_with('"') && line.ends_with('"'));
-        let single = (is_csv || is_quoted).then_some(b',');
-        let Some(delimiter) = b"\t,;".iter().copied().find(is_in_all).or(single) else {
+        let delimiter = match b"\t,;".iter().copied().find(is_in_all) {
+            None => (is_csv || has_quoted_line(text)?).then_some(b','),
+            found => found,
+        };
+        let Some(delimiter) = delimiter else {
             id_column(&[first], has_header)?;
             return Ok(Layout { has_header, ..Layout::default() });
         };
@@ -101,10 +103,25 @@ impl Layout {
     }
 }
 
+/// Writers of CSV quote only the ids that need it, and the first of those may come at any line.
+fn has_quoted_line(text: &Text) -> Result<bool> {
+    for line in text.lines()? {
+        let (_, line) = line?;
+        if line.starts_with('"') && line.ends_with('"') {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Which of the `first` line's cells heads the ids, or is one.
 fn id_column(first: &[&str], has_header: bool) -> Result<usize> {
-    let column_of = |name: &str| first.iter().position(|it| name.eq_ignore_ascii_case(it.trim()));
-    match (HEADERS.into_iter().find_map(column_of), has_header, first.len()) {
+    let names = || first.iter().map(|name| name.trim());
+    // As in a table, `id` goes before `ID`: lower case sorts last.
+    let spelt = |header: &str| names().filter(|name| name.eq_ignore_ascii_case(header)).max();
+    let heading = HEADERS.into_iter().find_map(spelt);
+    check_distinct(names().filter(|&name| Some(name) == heading))?;
+    match (names().position(|name| Some(name) == heading), has_header, first.len()) {
         (Some(column), true, _) => Ok(column),
         (None, false, 1) => Ok(0),
         (Some(_), false, _) => bail!("its first line is a heading: leave out --no-ids-heading"),

@@ -43,7 +43,7 @@ impl Source for Jsonl {
             |(_, line)| line.len(),
             |(origin, line)| {
                 let (vector, fields) = parse_line(&line, fields).context(origin.clone())?;
-                Ok(Entry { vector: vector.0, fields, index: None, origin: Some(origin) })
+                Ok(Entry { vector: vector.0, fields, origin: Some(origin), ..Entry::default() })
             },
         ))
     }

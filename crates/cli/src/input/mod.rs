@@ -17,6 +17,7 @@ mod parquet;
 mod quotes;
 mod roster;
 mod text;
+mod text_payloads;
 mod totals;
 mod two_readings;
 mod vecs;
@@ -41,6 +42,7 @@ pub use jsonl::JsonValues;
 pub use parquet::EXPORT_MARK;
 pub use roster::Roster;
 use text::Text;
+use text_payloads::TextPayloads;
 use totals::Totals;
 
 /// How to read a file of vectors.
@@ -121,6 +123,8 @@ struct Entry {
     fields: Object,
     /// The row's label in the data frame that was saved, unless that is just its number.
     index: Option<RawJson<'static>>,
+    /// Whether the file itself says that its field `payload` is JSON, which has been read so.
+    has_json_payload: bool,
     origin: Option<Origin>,
 }
 
@@ -153,6 +157,11 @@ trait Source: Send + Sync {
         false
     }
 
+    /// Whether its ids are timestamps that have no zone.
+    fn has_zoneless_times_for_ids(&self) -> bool {
+        false
+    }
+
     /// Fails if its rows have more than one order, so that nothing may go by their positions.
     /// If the order `is_matched` with another file's lines, it must be their writer's too.
     fn check_order(&self, _is_matched: bool) -> Result<()> {
@@ -178,10 +187,14 @@ impl Input {
     pub fn open(path: &Path, options: &InputOptions) -> Result<Input> {
         let InputOptions { format, ids, no_ids_heading, payloads, first_id, fields } = options;
         let fields = fields.clone().with_implied_ids(ids.is_none() && first_id.is_none());
+        ensure!(
+            !(fields.json_payloads && fields.keeps_payloads_as_text()),
+            "both --json-payloads and --text-fields say how to read the payloads"
+        );
         let beside = |path: &Path| format!("cannot read {}", path.display());
-        let ids = ids
-            .as_deref()
-            .map(|path| Ids::open(path, !no_ids_heading).with_context(|| beside(path)));
+        let ids = ids.as_deref().map(|path| {
+            Ids::open(path, !no_ids_heading, fields.float_ids).with_context(|| beside(path))
+        });
         let payloads =
             payloads.as_deref().map(|path| JsonValues::open(path).with_context(|| beside(path)));
         Ok(Input {
@@ -199,6 +212,11 @@ impl Input {
         self.source.count()
     }
 
+    /// Whether its ids are timestamps that have no zone.
+    pub fn has_zoneless_times_for_ids(&self) -> bool {
+        self.source.has_zoneless_times_for_ids()
+    }
+
     /// Reads from the first row. Only one reading may be under way.
     pub fn rows(&self) -> Result<impl Iterator<Item = Result<Row>>> {
         let mut reading = Reading {
@@ -208,6 +226,7 @@ impl Input {
             payloads: self.payloads.as_ref().map(JsonValues::read).transpose()?,
             unseen_fields: self.fields.named_for_payload().cloned().collect(),
             totals: self.source.is_table().then(Totals::default),
+            text_payloads: TextPayloads::default(),
             is_numbered: None,
             number: 0,
         };
@@ -232,6 +251,7 @@ struct Reading<'a> {
     /// Those of `--payload-fields` that no row has had yet.
     unseen_fields: BTreeSet<String>,
     totals: Option<Totals>,
+    text_payloads: TextPayloads,
     /// Whether the first row had no id. Either all have one or none.
     is_numbered: Option<bool>,
     number: u64,
@@ -249,11 +269,16 @@ impl Reading<'_> {
         Ok(Some(row))
     }
 
-    fn row(&mut self, Entry { vector, fields, index, .. }: Entry) -> Result<Row> {
+    fn row(&mut self, entry: Entry) -> Result<Row> {
+        let Entry { vector, fields, index, has_json_payload, .. } = entry;
         self.unseen_fields.retain(|name| !fields.contains_key(name));
         self.input.fields.check_longer_rival(vector.len(), &fields)?;
         let Sorted { mut id, capture, for_payload } = self.input.fields.sort(fields, index)?;
-        let (mut payload, was_payload_text) = self.input.fields.payload(for_payload)?;
+        let (mut payload, was_payload_text) =
+            self.input.fields.payload(for_payload, has_json_payload)?;
+        if !has_json_payload && !self.input.fields.says_how_to_read_payloads() {
+            self.text_payloads.add(self.number, &payload, was_payload_text);
+        }
         if id.is_none() && self.input.fields.needs_ids() || self.payloads.is_some() {
             self.input.source.check_order(self.ids.is_some() || self.payloads.is_some())?;
         }
@@ -288,6 +313,7 @@ impl Reading<'_> {
         }
         ensure!(rows > 0, "it has no rows");
         self.totals.as_ref().map_or(Ok(()), Totals::check_end)?;
+        self.text_payloads.check_end(self.input.source.is_table())?;
         check_ended("--ids", &mut self.ids, rows)?;
         check_ended("--payloads", &mut self.payloads, rows)?;
         // A mistyped name must not leave every payload short of a field.

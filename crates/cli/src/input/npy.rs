@@ -11,7 +11,7 @@ use cellsync_index::RawJson;
 use half::f16;
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 
-use super::cells::float32_json;
+use super::cells::{float16_json, float32_json};
 use super::fields::check_float_id;
 use super::parallel::flatten;
 use super::{Entry, Fields, Source, Stream};
@@ -153,6 +153,9 @@ fn json(kind: TypeChar, value: &[u8]) -> Option<RawJson<'static>> {
         (TypeChar::Int, _) if value.last()? & 0x80 != 0 => integer(0xff),
         (TypeChar::Int | TypeChar::Uint, _) => integer(0),
         (TypeChar::Float, 8) => RawJson::of(&f64::from_le_bytes(*value.first_chunk()?)).ok(),
+        (TypeChar::Float, 2) => {
+            RawJson::of(&float16_json(f16::from_le_bytes(*value.first_chunk()?))).ok()
+        }
         (TypeChar::Float, bytes @ ..8) => {
             RawJson::of(&float32_json(decoder(kind, bytes)?(value)[0])).ok()
         }

@@ -84,6 +84,15 @@ fn json_of(values: &BTreeSet<String>, saved: Option<SavedType>) -> Result<Vec<Ra
     let kind = match saved {
         Some(SavedType::Duration) => bail!("durations lose their unit there: save them as numbers"),
         Some(SavedType::Text) => return names().map(|text| Ok(RawJson::of(&text)?)).collect(),
+        Some(SavedType::Category) => {
+            let texts = json_of(values, Some(SavedType::Text))?;
+            ensure!(
+                json_of(values, None)? == texts,
+                "pandas doesn't say whether these categories are text: save the column as what it \
+                 holds, with astype(str) or astype(int)"
+            );
+            return Ok(texts);
+        }
         Some(SavedType::Timestamp) | None => match instants::in_names(cells(), saved.is_some())? {
             Some(instants) => return Ok(instants),
             None => cells().fold(CellType::Missing, CellType::widened),

@@ -43,6 +43,14 @@ pub fn are_within(data_type: &DataType) -> bool {
     }
 }
 
+/// Whether a type's values are timestamps that have no zone.
+pub fn are_zoneless(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Dictionary(_, values) => are_zoneless(values),
+        other => matches!(other, DataType::Timestamp(_, None)),
+    }
+}
+
 /// The fewest decimals, of 0, 3, 6 or 9, that keep every timestamp within an array exact.
 pub fn decimals_needed(array: &dyn Array) -> Result<u32> {
     let &DataType::Timestamp(unit, _) = array.data_type() else {

@@ -2,6 +2,7 @@
 
 mod folder;
 mod instants;
+mod int96;
 mod pandas;
 mod values;
 
@@ -48,6 +49,7 @@ pub struct Parquet {
     decimals: Decimals,
     /// Whether `export` wrote every part, so that each row is a record, whatever it looks like.
     is_export: bool,
+    has_zoneless_times_for_ids: bool,
     /// Two parts whose names give them two orders.
     misordered: Option<[Arc<str>; 2]>,
 }
@@ -98,10 +100,11 @@ impl Parquet {
 
     fn new(parts: Vec<Part>, fields: &Fields) -> Result<Parquet> {
         let (mut rows, mut takes_index, mut decimals) = (0u64, false, Decimals::new());
-        let mut is_export = true;
+        let (mut is_export, mut has_zoneless_times_for_ids) = (true, false);
         for part in &parts {
             let table = part.named(part.open(fields))?;
             is_export &= table.metadata.schema().metadata().contains_key(EXPORT_MARK);
+            has_zoneless_times_for_ids |= table.has_zoneless_times_for_ids();
             if rows == 0 {
                 part.named(table.check_rivals(fields))?;
             }
@@ -109,7 +112,15 @@ impl Parquet {
             takes_index |= table.index.as_ref().is_some_and(|index| !index.is_row_numbers(rows));
             rows = rows.saturating_add(table.rows);
         }
-        Ok(Parquet { parts, rows, takes_index, decimals, is_export, misordered: None })
+        Ok(Parquet {
+            parts,
+            rows,
+            takes_index,
+            decimals,
+            is_export,
+            has_zoneless_times_for_ids,
+            misordered: None,
+        })
     }
 
     fn read<'a>(&'a self, part: &'a Part, fields: &Fields) -> Result<Stream<'a, Entry>> {
@@ -137,6 +148,10 @@ impl Source for Parquet {
 
     fn is_table(&self) -> bool {
         !self.is_export
+    }
+
+    fn has_zoneless_times_for_ids(&self) -> bool {
+        self.has_zoneless_times_for_ids
     }
 
     fn check_order(&self, is_matched: bool) -> Result<()> {
@@ -239,6 +254,12 @@ impl Table {
         let index = index.filter(|_| takes_index);
         let id = fields.id(columns.iter().map(|column| &column.name()[..])).map(String::from);
         Ok(Table { file, metadata, rows, vector, columns, id, partition, ranges, index })
+    }
+
+    fn has_zoneless_times_for_ids(&self) -> bool {
+        let name = self.id.as_deref().or(self.index.as_ref().and_then(Index::column));
+        let field = name.and_then(|name| self.metadata.schema().field_with_name(name).ok());
+        field.is_some_and(|field| instants::are_zoneless(field.data_type()))
     }
 
     /// Looks in the first rows for lists that may be the vector, where numbered columns are taken.
@@ -359,7 +380,10 @@ impl Table {
             Some(Index::Range(range)) => Some(label(range)?),
             Some(Index::Lost(_)) | None => None,
         };
-        Ok(Entry { fields, index, ..Entry::default() })
+        let has_json_payload = self.columns.iter().any(|column| {
+            column.name() == "payload" && column.extension_type_name() == Some("arrow.json")
+        });
+        Ok(Entry { fields, index, has_json_payload, ..Entry::default() })
     }
 }
 
@@ -367,7 +391,9 @@ fn load_metadata(file: &File) -> Result<ArrowReaderMetadata> {
     let metadata = ArrowReaderMetadata::load(file, ArrowReaderOptions::new());
     let metadata = metadata.context("it is not a Parquet file, or is cut off")?;
     let leaves = metadata.parquet_schema().columns();
-    if leaves.iter().all(|leaf| leaf.physical_type() != PhysicalType::INT96) {
+    if leaves.iter().all(|leaf| leaf.physical_type() != PhysicalType::INT96)
+        || int96::need_nanoseconds(file)?
+    {
         return Ok(metadata);
     }
     // Spark's timestamps. Read as nanoseconds, those outside 1677 to 2262 would wrap around.

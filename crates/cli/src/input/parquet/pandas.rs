@@ -114,6 +114,8 @@ pub enum SavedType {
     Text,
     Duration,
     Timestamp,
+    /// pandas doesn't say of which type its values are.
+    Category,
 }
 
 impl SavedType {
@@ -125,6 +127,7 @@ impl SavedType {
         let column = lists.into_iter().flatten().flatten().find(|it| it["field_name"] == name)?;
         match (column["pandas_type"].as_str()?, column["numpy_type"].as_str()?) {
             ("unicode", _) | (_, "str" | "string") => Some(SavedType::Text),
+            ("categorical", _) => Some(SavedType::Category),
             (_, numpy) if numpy.starts_with("datetime") => Some(SavedType::Timestamp),
             (_, numpy) => numpy.starts_with("timedelta").then_some(SavedType::Duration),
         }

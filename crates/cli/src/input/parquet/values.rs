@@ -20,7 +20,7 @@ use cellsync_index::RawJson;
 use uuid::Uuid;
 
 use super::instants::{self, decimals_of};
-use crate::input::cells::{float32_json, list_len, parse_json, parse_list};
+use crate::input::cells::{float16_json, float32_json, list_len, parse_json, parse_list};
 use crate::input::fields::LEAVE_OUT;
 
 /// Marks a column of times that are durations.
@@ -127,9 +127,7 @@ pub fn json(
     };
     Ok(match array.data_type() {
         Null => RawJson::NULL,
-        Float16 => {
-            RawJson::of(&float32_json(array.as_primitive::<Float16Type>().value(row).into()))?
-        }
+        Float16 => RawJson::of(&float16_json(array.as_primitive::<Float16Type>().value(row)))?,
         Float32 => RawJson::of(&float32_json(array.as_primitive::<Float32Type>().value(row)))?,
         Float64 => RawJson::of(&array.as_primitive::<Float64Type>().value(row))?,
         Int8 if extension == "arrow.bool8" => RawJson::of(&(text(array, row)? != "0"))?,
@@ -194,7 +192,16 @@ pub fn json(
 fn object(
     entries: impl Iterator<Item = Result<(String, RawJson<'static>)>>,
 ) -> Result<RawJson<'static>> {
-    Ok(RawJson::of(&entries.collect::<Result<BTreeMap<_, _>>>()?)?)
+    let mut object = BTreeMap::new();
+    for entry in entries {
+        let (name, value) = entry?;
+        ensure!(
+            object.get(&name).is_none_or(|earlier| *earlier == value),
+            "the key {name:.40?} has two values: save them as a list, or {LEAVE_OUT}"
+        );
+        object.insert(name, value);
+    }
+    Ok(RawJson::of(&object)?)
 }
 
 /// A value as Arrow prints it, which for dates and times is as RFC 3339 has them.

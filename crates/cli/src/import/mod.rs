@@ -3,6 +3,8 @@
 //! A part is named by its content and the cloud keeps those it has been sent, so an import that is
 //! run again after a kill sends only the rest. If the cloud had begun to commit it, it is recognised.
 
+mod ids_in_region;
+
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -78,7 +80,7 @@ impl Args {
             let input = waiting("opening", async { block_in_place(|| Input::open(&file, &input)) });
             let input = Arc::new(input.await?);
             if dry_run {
-                return preview(&cloud, &region, &input, consent).await;
+                return preview(&cloud, &region, model.as_deref(), &input, consent).await;
             }
             let (rows, Imported { version, count }) =
                 import(&cloud, &region, &input, consent).await?;
@@ -105,7 +107,7 @@ pub async fn import(
     Consent { overwrite, share_captures }: Consent,
 ) -> Result<(u64, Imported)> {
     let collection = ask(cloud.collection()).await?;
-    let size = block_in_place(|| check(input, &collection, share_captures))?;
+    let size = check(cloud, region, input, &collection, share_captures).await?;
     let request = Import { parts: send(cloud, region, input, size).await?, overwrite };
     Ok((size.rows, waiting("encoding and publishing", commit(cloud, region, &request)).await?))
 }
@@ -114,11 +116,17 @@ pub async fn import(
 async fn preview(
     cloud: &Client,
     region: &str,
+    model: Option<&str>,
     input: &Arc<Input>,
     Consent { overwrite, share_captures }: Consent,
 ) -> Result<String> {
     let collection = ask(cloud.collection()).await?;
-    let size = block_in_place(|| check(input, &collection, share_captures))?;
+    // The cloud compares them only in requests that an empty region's dry run doesn't send.
+    if let Some(model) = model.filter(|&model| collection.model.as_deref() != Some(model)) {
+        let own = collection.model.map_or("names none".into(), |own| format!("has {own:?}"));
+        bail!("it is for the model {model:?}, but the collection {own}");
+    }
+    let size = check(cloud, region, input, &collection, share_captures).await?;
     let Row { number, id, vector, payload, .. } =
         input.rows()?.next().context("it has no rows")??;
     let has_records = match cloud.region(region).await {
@@ -164,9 +172,28 @@ struct Size {
     bytes: usize,
 }
 
+/// Checks the file by itself, and then beside the region.
+async fn check(
+    cloud: &Client,
+    region: &str,
+    input: &Input,
+    collection: &CollectionSettings,
+    share_captures: bool,
+) -> Result<Size> {
+    let size = block_in_place(|| check_rows(input, collection, share_captures))?;
+    if !share_captures {
+        ids_in_region::check_reviewed(cloud, region, input, collection).await?;
+    }
+    ids_in_region::check_spelling_of_times(cloud, region, input).await.map(|()| size)
+}
+
 /// Reads every row before any is sent, because the first part fixes a new collection's `dim`.
 /// Later readings leave out the captures that have lost to another of their id.
-fn check(input: &Input, collection: &CollectionSettings, share_captures: bool) -> Result<Size> {
+fn check_rows(
+    input: &Input,
+    collection: &CollectionSettings,
+    share_captures: bool,
+) -> Result<Size> {
     let within_limit = |rows: u64| {
         let most = ImportPart::MAX_RECORDS;
         ensure!(rows <= most as u64, "it has over {most} rows, the most for one import: split it");
@@ -284,8 +311,9 @@ async fn commit(cloud: &Client, region: &str, request: &Import) -> Result<Import
         .collect();
 
     let mut outcome = cloud.import_as(region, request, &id).await;
-    let status =
-        |outcome: &Result<_, ClientError>| outcome.as_ref().err()?.status().map(|s| s.as_u16());
+    let status = |outcome: &Result<_, ClientError>| {
+        outcome.as_ref().err().filter(|error| !error.is_foreign())?.status().map(|s| s.as_u16())
+    };
     for id in &unanswered {
         if status(&outcome) == Some(409) {
             let earlier = cloud.import_as(region, request, id).await;

@@ -1,16 +1,13 @@
-# A range of times depended on how they were spelled
+# A delete before a time took later records, and a word passed for a zone
 
-**How it showed.** A range of two days found 30 of 60 records if its limits came from Python's `isoformat` or from Java, and none of a CSV file's times, which have a space for the `T`.
+**How it showed.** Independent tests of the clients and of other products' reports. `delete --filter` with `lt` removed a whole day of times as Go prints them, and a whole year for the limit `20250201T000000Z`. A filter for `2025-03-15T08:00:00Z TRIP` also found `… RESET`.
 
-**Cause.** Times were compared as text. Only the decimals of those that end in `Z` were [compared by value](imported-timestamps.md), by listing their spellings.
+**Cause.** Whatever wasn't read as a time was compared with times as text. And any short word in capitals, or anything in brackets, was dropped as a zone's name.
 
-**Fix.** A field that has any time in a shard gets a second column, of all its strings by zone and then by clock. A filter turns its limits into each zone's clock, so a range is one range of keys for each zone. The listing of spellings is gone.
-A time with no zone is compared by its clock alone, as its text was before. Matching nothing would have emptied the answers of filters that work.
+**Fix.** A limit that is a time matches only times. One that looks like a time and isn't is refused. One that is a word matches no time, though it still orders other strings. The start of an ISO date is text to all, as before. Only the time zone database's own names may follow a zone, and Go's monotonic reading may follow those. An offset has no seconds.
 
-**What was dropped.** A column of instants can't answer a range with a time at one end and a bare date at the other, since the date means the day in the value's own zone. Reading the payloads of the days around each limit needs no column, but costs thousands of reads.
+**An option that lost.** Reading the basic form as a time would give it two orders, as a bare date is compared with a time's text.
 
-**Tests.** `crates/index/tests/storage/times.rs`, and `one_utc_time_in_two_spellings_is_filtered_wrongly.py`.
+**Tests.** `no_word_after_a_time_passes_for_its_zone`, `a_range_never_compares_a_time_with_a_word_and_refuses_a_misspelt_one`, and in `tests/faults/answers` `delete_by_time_takes_later_records.py` and `a_word_after_a_time_passes_for_its_zone.py`. The model in `times.rs` has the new rule.
 
-**Found since.** The end of the window `2025-03-15 08:00-12:00` was read as an offset, so after a space an offset now needs seconds before it (`time_window_equals_other_windows.py`).
-
-**Cost.** A field of times is indexed twice, which wasn't measured. Tablets index their records again, with no download. A range with a time and a longer limit that is no time, such as `2025-03-15T08`, reads the payloads of its matches.
+**Cost.** Tablets index their payloads again after the upgrade. A limit such as `2025-03-15T08` is now refused, and a record with a bare date no longer passes a limit that is a time.

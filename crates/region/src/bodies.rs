@@ -112,19 +112,24 @@ impl Region {
         let slot = &*self.log.read(number, number).await?.remove(0);
         let (store, path) = (&self.context.store, self.log.attachment(slot));
         let pieces: Vec<_> = in_objects(&slot.entry.sources(true)).collect();
-        if pieces.iter().all(|(object, _)| object.period > period)
-            || store.get_range(&path, 0..1).await?.is_some()
-        {
+        if pieces.iter().all(|(object, _)| object.period > period) {
             return Ok(());
         }
-        let copy = self.attachment_for(slot).await?;
+        // It is about to be the only copy, so being there isn't enough.
+        let is_attached = match store.get(&path).await? {
+            Some(copied) => pieces
+                .iter()
+                .try_fold(&copied[..], |rest, (_, piece)| {
+                    let (bytes, rest) = rest.split_at_checked(piece.len as usize)?;
+                    piece.is(bytes).then_some(rest)
+                })
+                .is_some(),
+            None => {
+                store.create(&path, PutPayload::from_iter(self.attachment_for(slot).await?)).await?
+            }
+        };
         // A rival may have made it, and then deleted the objects, while this node read them.
-        if store.create(&path, PutPayload::from_iter(copy)).await?
-            || store.get_range(&path, 0..1).await?.is_some()
-        {
-            return Ok(());
-        }
-        Err(Error::Unavailable(format!("{path} can be neither created nor read")))
+        if is_attached { Ok(()) } else { self.renew_attachments(number..=number).await }
     }
 
     /// The pieces that a slot's attachment should have, as far as they can be read.
@@ -152,8 +157,8 @@ impl Region {
         Ok(copy)
     }
 
-    /// Makes the attachments of a backup's `slots` from its own objects, before those are removed. The
-    /// ones that it has copied may have been made from damaged objects.
+    /// Mends the attachments of `slots` from the objects of uploads, before those are removed. The ones
+    /// that a backup has copied may have been made from damaged objects.
     pub async fn renew_attachments(&self, slots: RangeInclusive<u64>) -> Result<()> {
         for number in self.log.floor().await?.max(*slots.start())..=*slots.end() {
             let slot = &*self.log.read(number, number).await?.remove(0);

@@ -15,8 +15,9 @@ pub struct Findings {
     pub exchange_ms: Range<u64>,
     /// What the cloud has of the device's streams.
     pub statuses: Vec<(StreamId, StreamStatus)>,
-    /// Whether a write region's log is damaged, and so may have writes of any time.
-    pub lacks_a_region: bool,
+    /// The write regions whose logs are damaged. Those may have writes of any time, and the
+    /// statuses have none of them.
+    pub damaged_regions: BTreeSet<String>,
     /// Whether the back office has written to the device's ids with the history's floor as its time.
     pub is_floor_used: bool,
     /// What the cloud has of the opens that were asked about.

@@ -174,7 +174,7 @@ impl<T: Tablet> Syncer<T> {
         findings.standing = reply.standing;
         findings.exchange_ms = asked_ms..self.tablet.steady_ms();
         findings.statuses.extend(statuses);
-        findings.lacks_a_region = !reply.damaged_regions.is_empty();
+        findings.damaged_regions.extend(reply.damaged_regions.iter().cloned());
         findings.is_floor_used = reply.is_floor_used == Some(true);
         findings.clues = reply.clues.unwrap_or(findings.clues);
         // No reply may keep a survey asking for ever.

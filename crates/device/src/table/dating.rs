@@ -181,7 +181,7 @@ impl Dater<'_> {
         date = date.max(earliest);
 
         let origin = evidence.origin;
-        let has_rival = highest >= origin || self.findings.lacks_a_region;
+        let has_rival = highest >= origin || !self.findings.damaged_regions.is_empty();
         let may_lag = if has_rival { TIME_UNITS_PER_MS } else { TOLERANCE };
         // A copy that never learnt of the date would take its writes for later than the cloud has them.
         let near = earliest.max(date.saturating_sub(may_lag))..=date.saturating_add(TOLERANCE);

@@ -70,7 +70,7 @@ impl Table {
     pub(super) fn lift_undatable(&mut self, findings: &Findings, reading: Reading, is_first: bool) {
         let now = agreed_time(&self.clock, findings, reading);
         // A log that can't be read may have writes of any time until now.
-        let unread = if findings.lacks_a_region { now } else { 0 };
+        let unread = if findings.damaged_regions.is_empty() { 0 } else { now };
         let highest = findings.standing.highest_time.max(unread);
         let floor = findings.standing.time_floor.max(findings.is_floor_used.into());
         let is_in_doubt =

@@ -102,6 +102,25 @@ async fn a_poll_of_one_write_region_does_not_stand_in_for_a_survey_of_two() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_survey_that_lacks_a_damaged_log_takes_back_no_confirmation() {
+    let mut site = Site::new("hold").await;
+    let tablet = site.tablet().await;
+    tablet.add([100, 101]);
+    tablet.engine.delete(&["t/101"]).unwrap();
+    tablet.sync().await;
+    let slots = site.store.list_with_delimiter(Some(&"regions/r/slots".into())).await.unwrap();
+    let last = slots.objects.into_iter().map(|it| it.location).max().unwrap();
+    let mut damaged = site.store.get(&last).await.unwrap().bytes().await.unwrap().to_vec();
+    damaged[30] ^= 1;
+    site.store.put(&last, damaged.into()).await.unwrap();
+    site.restart_node().await;
+
+    advance(61 * MINUTE).await;
+    _ = tablet.try_sync(MINUTE).await;
+    assert_eq!(tablet.engine.status().pending, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_survey_that_lacks_a_damaged_log_still_lifts_a_flat_batterys_delete() {
     let mut site = Site::new("share").await;
     let first = site.tablet().await;

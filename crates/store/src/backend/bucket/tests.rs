@@ -330,6 +330,22 @@ async fn a_delete_fails_by_its_outcome_and_not_by_an_errors_name_in_its_key() {
 }
 
 #[tokio::test]
+async fn a_gateways_page_does_not_pass_for_an_object_that_is_read() {
+    let mock = Mock::start().await;
+    let store = open(&mock, &[]).await.unwrap();
+    store.put(&"present".into(), "bytes").await.unwrap();
+    for (name, bytes) in [("present", Some("bytes")), ("absent", None)] {
+        let mut page = Some(axum::response::Html("<html>Down for maintenance.</html>"));
+        mock.intercept(move |_| {
+            let headers =
+                [("etag", "W/\"1a\""), ("last-modified", "Sat, 15 Mar 2025 08:00:00 GMT")];
+            Some((headers, page.take()?).into_response())
+        });
+        assert_eq!(store.get(&name.into()).await.unwrap(), bytes.map(Into::into));
+    }
+}
+
+#[tokio::test]
 async fn a_gateways_page_with_a_tag_does_not_pass_for_a_stored_object() {
     let mock = Mock::start().await;
     let store = open(&mock, &[]).await.unwrap();

@@ -86,6 +86,9 @@ impl HttpService for Transport {
                     true if has_parameter(&request, "list-type") => whole_listing(response).await,
                     true if has_parameter(&request, "delete") => unnamed_deletions(response).await,
                     true if writes_an_object(&request) => stores_own_answer(response).await,
+                    true if is_gateways_page(&response) => Err(broken_transfer(
+                        std::io::Error::other("a page came in answer to a read"),
+                    )),
                     _ => Ok(response),
                 };
             };
@@ -141,6 +144,14 @@ fn asks_to_slow_down(response: &HttpResponse) -> bool {
     let is_page = kind.starts_with("text/") && !kind.starts_with("text/xml");
     response.status() == StatusCode::TOO_MANY_REQUESTS
         || (response.status() == StatusCode::SERVICE_UNAVAILABLE && !is_page)
+}
+
+/// Such a page would pass for an object that exists, and is damaged. A tool that copies files may give
+/// a real one that type, but then the store names the request.
+fn is_gateways_page(response: &HttpResponse) -> bool {
+    let kind = response.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
+    kind.is_some_and(|kind| kind.to_ascii_lowercase().contains("html"))
+        && !response.headers().contains_key("x-amz-request-id")
 }
 
 fn has_parameter(request: &HttpRequest, name: &str) -> bool {

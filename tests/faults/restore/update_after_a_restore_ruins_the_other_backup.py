@@ -25,11 +25,14 @@ def main(rig, _):
         (rig.dir / "draft").replace(rig.dir / "time")
         time.sleep(2)
 
-    def await_collection(store):
-        for _ in range(300):
-            if list(store.glob("control/floors/0*")):
-                return time.sleep(1)
-            time.sleep(0.1)
+    def await_collection(store, day):
+        # One that is under way as the clock jumps finds nothing, and the next is an hour later.
+        for later in range(4):
+            set_day(day + 0.05 * later)
+            for _ in range(80):
+                if list(store.glob("control/floors/0*")):
+                    return time.sleep(1)
+                time.sleep(0.1)
         raise RuntimeError("nothing was collected")
 
     set_day(0)
@@ -46,16 +49,14 @@ def main(rig, _):
         rig.cli("enroll", name, "--region", "r")
     rig.cli("audit")
     rig.cli("backup", "--store", live, older)
-    set_day(2.5)
-    await_collection(live)
+    await_collection(live, 2.5)
     rig.cli("backup", "--store", live, newer)
     node.kill()
 
     rig.cli("backup", "--store", newer if os.environ.get("CONTROL") else older, new)
     rig.cli("restore", "--store", new, "--lost-store", live)
     node_on(rig, new, "--retention-days", "2")
-    set_day(3.7)
-    await_collection(new)
+    await_collection(new, 3.7)
 
     rig.cli("verify", "--store", newer)
     code, _said = attempt(rig, "backup", "--store", new, newer)

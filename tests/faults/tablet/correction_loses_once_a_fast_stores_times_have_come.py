@@ -9,7 +9,6 @@ calendar is never fast, and the later must win. Needs faketime and unshare.
 """
 
 import os
-import shutil
 import time
 
 from boots import add, boot, close, delete, found, is_listed
@@ -19,10 +18,9 @@ LEAD_S = 20
 
 
 def main(rig, _):
-    node = node_on(rig, store := rig.dir / "store")
+    node = node_on(rig, rig.dir / "store")
     close(node)
-    for folder in (store, node.args[node.args.index("--cache") + 1]):
-        shutil.rmtree(folder)
+    node.discard_cloud()
     boot(rig, node, None if os.environ.get("CONTROL") else f"+{LEAD_S}")
     node.upsert("r", ["a"], vectors(1))
     token = rig.cli("enroll", "t", "--region", "r")

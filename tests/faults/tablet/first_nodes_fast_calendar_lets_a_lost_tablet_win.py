@@ -8,7 +8,6 @@ Right: one wrong clock is outvoted, and a lost tablet's old writes don't beat it
 """
 
 import os
-import shutil
 import time
 
 from boots import add, boot, close, delete, found
@@ -20,8 +19,7 @@ CONTROL = bool(os.environ.get("CONTROL"))
 def main(rig, _):
     node = node_on(rig, rig.dir / "store")
     close(node)
-    shutil.rmtree(rig.dir / "store")
-    shutil.rmtree(node.args[node.args.index("--cache") + 1])
+    node.discard_cloud()
     boot(rig, node, None if CONTROL else "+1d")
     node.upsert("r", ["a"], vectors(1))
     token = rig.cli("enroll", "t", "--region", "r")

@@ -47,6 +47,7 @@ def main(rig, bucket):
         if call.method == "GET" and call.name in due:
             due.remove(call.name)
             return PAGE
+        return None
 
     if not os.environ.get("CONTROL"):
         bucket.hook = gateway

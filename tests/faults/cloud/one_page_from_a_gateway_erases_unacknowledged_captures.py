@@ -1,9 +1,9 @@
 """One page from a gateway has the cloud erase held captures that nobody has acknowledged.
 
 Before an object of uploads expires, a node copies out the captures that a log still needs. It first
-reads one byte of that copy, to see whether it is there already. A gateway's static page answers that
-read, so the node makes no copy, and deletes the object. The node's clocks are stepped on by half a
-day at a time (libfaketime).
+reads one byte of that copy, to see whether it is there already. A gateway's static page answers
+that read, so the node makes no copy, and deletes the object. The node's clocks are stepped on by
+half a day at a time (libfaketime).
 
 Right: the feed has every capture, as none was acknowledged. CONTROL=1 has the gateway answer that
 read with 502.
@@ -55,6 +55,7 @@ def main(rig, bucket):
         if call.method == "GET" and call.name.endswith("-attachment") and not paged:
             paged.append(call.name)
             return page_for(call)
+        return None
 
     bucket.hook = gateway
     for step in range(1, 30):
@@ -63,7 +64,8 @@ def main(rig, bucket):
         time.sleep(2)
         if not bucket.names("bucket/cloud/uploads/"):
             break
-    assert paged and not bucket.names("bucket/cloud/uploads/")
+    assert paged
+    assert not bucket.names("bucket/cloud/uploads/")
     node.restart()
     print("pending on the tablet:", tablet.sync()["pending"])
     try:

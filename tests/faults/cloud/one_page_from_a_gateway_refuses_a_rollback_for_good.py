@@ -1,4 +1,5 @@
-"""One page from a gateway, in answer to a read of the bucket, has a valid rollback refused with 410.
+"""One page from a gateway, in answer to a read of the bucket, has a valid rollback refused with
+410.
 
 The node takes the page for a damaged object, and says that the version is gone. It keeps that
 refusal, so the client's repeats get it too. The same rollback works under a new `Idempotency-Key`.
@@ -48,6 +49,7 @@ def main(rig, bucket):
         if call.method == "GET" and call.name.endswith(f"/r/slots/{12:016}") and not paged:
             paged.append(call.name)
             return page_for(call)
+        return None
 
     bucket.hook = gateway
     roll_back(node, version - 25, "first")

@@ -1,8 +1,9 @@
 """One page from a gateway keeps a tablet's delete from the cloud, and calls for a restore.
 
-The page answers one read of a region's log, which the node then reports as damaged. The tablet, with
-automatic sync, sets the delete aside until its next survey, and says that the cloud has lost history
-and that an operator must run `cellsync restore`. The office goes on finding the deleted capture.
+The page answers one read of a region's log, which the node then reports as damaged. The tablet,
+with automatic sync, sets the delete aside until its next survey, and says that the cloud has lost
+history and that an operator must run `cellsync restore`. The office goes on finding the deleted
+capture.
 
 Right: the delete arrives within 30 s. CONTROL=1 has the gateway answer that read with 502.
 """
@@ -44,6 +45,7 @@ def main(rig, bucket):
         if call.method == "GET" and "/regions/old/slots/" in call.name and not paged:
             paged.append(call.name)
             return page_for(call)
+        return None
 
     bucket.hook = gateway
     tablet.call("POST", "/v1/delete", {"ids": ids})

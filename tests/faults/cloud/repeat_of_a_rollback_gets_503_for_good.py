@@ -28,6 +28,7 @@ def roll_back(node, version):
 def fail_kept_answers(call):
     if call.method == "PUT" and "/requests/" in call.name and "If-None-Match" not in call.headers:
         return error(500, "InternalError")
+    return None
 
 
 def main(rig, bucket):

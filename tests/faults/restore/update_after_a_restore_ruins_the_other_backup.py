@@ -26,10 +26,10 @@ def main(rig, _):
         time.sleep(2)
 
     def await_collection(store, day):
-        # One that is under way as the clock jumps finds nothing, and the next is an hour later.
-        for later in range(4):
-            set_day(day + 0.05 * later)
-            for _ in range(80):
+        # One that is under way as the clock jumps finds nothing, and the next is hours later.
+        for later in (0, 0.3):
+            set_day(day + later)
+            for _ in range(300):
                 if list(store.glob("control/floors/0*")):
                     return time.sleep(1)
                 time.sleep(0.1)

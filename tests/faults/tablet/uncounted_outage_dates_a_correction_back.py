@@ -6,7 +6,6 @@ Right: the later write wins. With CONTROL=1 the cloud stays up. Needs faketime a
 """
 
 import os
-import shutil
 import time
 
 from boots import add, boot, close, found
@@ -14,10 +13,9 @@ from bucket import node_on, staged, vectors
 
 
 def main(rig, _):
-    node = node_on(rig, store := rig.dir / "store")
+    node = node_on(rig, rig.dir / "store")
     close(node)
-    for folder in (store, node.args[node.args.index("--cache") + 1]):
-        shutil.rmtree(folder)
+    node.discard_cloud()
     boot(rig, node, "+1d")
     node.upsert("r", ["a"], vectors(1))
     token = rig.cli("enroll", "t", "--region", "r")

@@ -133,7 +133,7 @@ impl Batch {
     pub(super) fn only(&self, ids: &BTreeSet<String>) -> Result<Batch> {
         let kept = self.changes()?.filter(|change| change.id().is_some_and(|id| ids.contains(id)));
         let mut batch = Batch::of_changes(kept.collect());
-        batch.times.iter_mut().for_each(|(device, time)| *time = self.times[device].clone());
+        batch.times.iter_mut().for_each(|(device, time)| *time = self.times[device]);
         Ok(Batch { may_revive: false, ..batch })
     }
 

@@ -114,6 +114,18 @@ impl Part<'_> {
 /// A row whose squared length underflows has a smaller product with a query whose values are under 2.
 const LEAST_PRODUCT: f32 = 2e-17;
 
+/// A leaf keeps squares in bfloat16, which loses bits under about 1e-38 and has no step under 9e-41.
+const LEAST_SQUARE: f32 = 1e-35;
+
+/// Whether leaves can rank the rows up to the `worst` hit's distance.
+fn can_leaves_rank(metric: Metric, worst: f32) -> bool {
+    match metric {
+        Metric::Dot => worst.abs() >= LEAST_PRODUCT,
+        // Nothing is nearer than a copy of the query.
+        Metric::Cosine | Metric::L2 => worst <= 0.0 || worst >= LEAST_SQUARE,
+    }
+}
+
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
     search_among(parts, query, None)
@@ -126,7 +138,7 @@ pub(crate) fn search_among<'a>(
     selections: Option<Vec<Selection>>,
 ) -> Found<'a> {
     if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
-        return search_as_it_is(parts, query, selections, 0.0, 0.0);
+        return search_as_it_is(parts, query, selections, 0.0);
     }
     // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
     let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
@@ -134,18 +146,16 @@ pub(crate) fn search_among<'a>(
     let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
     let own_distance = parts[0].anchors().space().distance(point, query.point);
     let mut found =
-        search_as_it_is(parts, Query { point, ..query }, selections, own_distance, LEAST_PRODUCT);
+        search_as_it_is(parts, Query { point, ..query }, selections, own_distance);
     found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
     found
 }
 
-/// Leaves can't rank rows whose distances are under `least` in magnitude.
 fn search_as_it_is<'a>(
     parts: &[&'a Snapshot],
     query: Query<'_>,
     selections: Option<Vec<Selection>>,
     own_distance: f32,
-    least: f32,
 ) -> Found<'a> {
     let parts: Vec<Part<'a>> =
         parts.iter().map(|part| part.search_index.part(&part.records)).collect();
@@ -161,7 +171,7 @@ fn search_as_it_is<'a>(
     if k == 0 {
         return Found::default();
     }
-    let selections = selections.as_deref();
+    let (selections, metric) = (selections.as_deref(), parts[0].records.anchors().space().metric());
     // The stop rule is made for ten hits. Fewer would lower the limit, and so end it too soon.
     let sought = k.max(calibrate::K).min(wanted);
     let task = Task {
@@ -204,7 +214,7 @@ fn search_as_it_is<'a>(
             _ => searcher.scan(task),
         };
         let found = Found { hits: hits(searcher.best()), work };
-        if found.hits.len() == k && found.hits[k - 1].distance.abs() >= least {
+        if found.hits.len() == k && can_leaves_rank(metric, found.hits[k - 1].distance) {
             return found;
         }
         // Only damage, a rare false match or tiny rows lead here. Speed is beside the point.

@@ -4,6 +4,7 @@ mod damage;
 mod drift;
 mod mixtures;
 mod near_copies;
+mod odd_scales;
 mod planes;
 mod scattered;
 

@@ -1,8 +1,9 @@
 //! Ruling a code out by the first half of its values, its *head*.
 //!
-//! Points are rotated at random, so a head is a fair sample of the whole whatever the data. The anchor
-//! counts in full, and only the residual's part of a distance is sampled.
+//! Points are rotated at random, so a head is a sample of the whole, and a fair one as far as the
+//! rotation mixes. The anchor counts in full, and only the residual's part of a distance is sampled.
 
+use cellsync_kernels::dense::Rotation;
 use cellsync_kernels::trellis::{CoarsePoint, Coded, RoundedPoint};
 use cellsync_kernels::{Isa, dense};
 
@@ -13,6 +14,9 @@ use crate::{Anchors, CODE_HEADER_BYTES, CodeError, Metric};
 
 /// How many standard errors a bound lies under the estimate. About one code in 500 is nearer than its bound.
 const MARGIN: f32 = 3.0;
+
+/// So many are left beside the greatest bias that a head can have, which only a lopsided vector nears.
+const MARGIN_PAST_BIAS: f32 = 2.0;
 
 /// Under cosine, a fine code's distance is summed from differences. That may be less than rounded products
 /// give, by up to this many of their steps.
@@ -34,25 +38,34 @@ pub struct Screen<'a> {
     rounded: RoundedPoint,
     /// What turns a sum over a head into an estimate of the whole sum.
     gain: f32,
-    /// [`MARGIN`] errors of that estimate, for each unit of the residual's length or, under l2, of the sum.
+    /// How far off that estimate may be, for each unit of the residual's length or, under l2, of the sum.
     doubt: f32,
 }
 
 impl<'a> Screen<'a> {
-    /// A screen for the `scorer`'s query, unless codes are too narrow to be halved.
+    /// A screen for the `scorer`'s query, unless codes are too narrow or too poorly mixed to be halved.
     pub fn new(scorer: &'a mut Scorer, anchors: &'a Anchors) -> Option<Screen<'a>> {
         let width = anchors.space().width();
         let blocks = Some(width / BLOCK / 2).filter(|&blocks| blocks > 0)?;
+        if Rotation::poor_mixing(width).is_some() {
+            return None;
+        }
         let (query, mut rounded) = (scorer.row(0, width), RoundedPoint::default());
         let head = &query[..blocks * BLOCK];
         let (isa, coarse) = (Isa::best(), CoarsePoint::new(Isa::best(), head));
         rounded.set(isa, head);
         let squares = |values: &[f32]| dense::dot(isa, values, values);
-        let (gain, variance) = match anchors.space().metric() {
-            Metric::L2 => (width as f32 / head.len() as f32, 2.0),
-            Metric::Cosine | Metric::Dot => (squares(query) / squares(head), squares(query)),
+        let (least, most) = Rotation::shares_of_head(width, head.len());
+        let (gain, variance, bias) = match anchors.space().metric() {
+            Metric::L2 => (width as f32 / head.len() as f32, 2.0, 1.0 - most.recip()),
+            Metric::Cosine | Metric::Dot => {
+                // The gain makes up for the query's own share, but not for how its parts' shares differ.
+                let bias = (most - least) / 2.0 * (squares(query) / (least * most)).sqrt();
+                (squares(query) / squares(head), squares(query), bias)
+            }
         };
-        let doubt = MARGIN * (variance * (gain - 1.0) / width as f32).sqrt();
+        let error = (variance * (gain - 1.0) / width as f32).sqrt();
+        let doubt = (MARGIN * error).max(bias + MARGIN_PAST_BIAS * error);
         let share = (256 * head.len()).div_ceil(width);
         Some(Screen { scorer, anchors, blocks, share, isa, coarse, rounded, gain, doubt })
     }

@@ -7,6 +7,7 @@ mod damage;
 mod encoding;
 mod format;
 mod kmeans;
+mod lopsided;
 mod near_ties;
 mod outline;
 mod region;

@@ -5,7 +5,7 @@ use cellsync_codec::{Estimate, Metric, Outliner, Scorer, Screen};
 use crate::region::Region;
 use crate::{near, nested, seeded};
 
-fn outlines(region: &Region, planes: usize) -> Vec<Vec<u8>> {
+pub fn outlines(region: &Region, planes: usize) -> Vec<Vec<u8>> {
     let mut outliner = Outliner::new(&region.space, planes);
     Vec::from_iter(region.codes.iter().map(|code| {
         let mut outline = vec![0; Outliner::outline_bytes(&region.space, planes)];

@@ -18,7 +18,7 @@ fn a_screen_keeps_the_hits_and_rules_out_most_other_codes() {
     // A burst of five is lost as one, so only the sum over all the sets is steady.
     let mut lost = 0;
     for metric in [Metric::Cosine, Metric::Dot, Metric::L2] {
-        for dim in [100, 192, 384] {
+        for dim in [100, 320, 384] {
             let random = &mut seeded(dim as u64);
             let vectors = nested(&vec![0.0; dim], &[(12, 1.0), (10, 0.7), (5, 0.02)], random);
             for region in [Region::of(metric, &vectors), Region::captured(metric, &vectors)] {

@@ -9,7 +9,8 @@ use crate::simd::{Block, LANES, Simd, blocks, blocks_mut, dispatch};
 /// back (2) of the point.
 const ROUNDS: [usize; 5] = [0, 2, 1, 0, 2];
 
-/// An orthogonal map that spreads any vector evenly over the coordinates.
+/// An orthogonal map that spreads any vector over the coordinates. How evenly depends on the width:
+/// see [`Rotation::poor_mixing`] and [`Rotation::shares_of_head`].
 #[derive(Clone, Debug)]
 pub struct Rotation {
     width: usize,
@@ -25,6 +26,29 @@ impl Rotation {
         let scale = (covered as f32).sqrt().recip();
         let factors = (0..ROUNDS.len() * covered).map(|_| if coin() { scale } else { -scale });
         Rotation { width, factors: factors.collect() }
+    }
+
+    /// Whether a rotation of `width` mixes poorly, and if so by how many values it is too wide.
+    ///
+    /// Its rounds overlap little in a width of over one and a half times what each covers, and in 192
+    /// the middle is the front. A vector then keeps much of its length at the end where it began.
+    pub fn poor_mixing(width: usize) -> Option<usize> {
+        let over = width.saturating_sub(3 << (width.ilog2() - 1));
+        (over > 0 || width == 192).then_some(over)
+    }
+
+    /// The least and the most of a vector's squared length that lands in the first `head` of `width`
+    /// values, as multiples of their fair share. These are means over the signs, so no draw evens them out.
+    pub fn shares_of_head(width: usize, head: usize) -> (f32, f32) {
+        let (all, len) = (width / 64, 1 << (width / 64).ilog2());
+        let fair = head as f32 / width as f32;
+        // How much of each block ends in the head, traced back through the rounds.
+        let mut shares = Vec::from_iter((0..all).map(|block| f32::from(block < head / 64) / fair));
+        for place in ROUNDS.into_iter().rev() {
+            let covered = &mut shares[span(place, len, all)];
+            covered.fill(covered.iter().sum::<f32>() / len as f32);
+        }
+        shares.iter().fold((1.0, 1.0), |(least, most), &it| (it.min(least), it.max(most)))
     }
 
     /// Rotates `point` in place.

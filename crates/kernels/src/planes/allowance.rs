@@ -9,6 +9,7 @@ use std::f64::consts::{FRAC_1_SQRT_2, PI};
 
 use super::table::{BINS, CHOICES};
 use super::{MOST_PLANES, STEP};
+use crate::dense::Rotation;
 
 /// A count that varies less is too far from a normal value for fractions of it to be known.
 const LEAST_DITHERED_DEVIATION: f64 = 1.0;
@@ -121,12 +122,7 @@ fn cumulants(width: f64, magnitudes: &[f64], cosine: f64) -> Vec<Cumulants> {
 
 /// How many times more standard deviations to allow at `width`, since the rotation is not quite uniform.
 ///
-/// Its rounds cover a power of two at the front, the middle and the back. Those overlap little in a
-/// width of over one and a half times that, and in 192 the middle is the front. Sparse vectors then
-/// mix poorly. `tests/plane_risk.rs` holds every width to its risk.
+/// `tests/plane_risk.rs` holds every width to its risk.
 fn caution(width: usize) -> f64 {
-    match width.saturating_sub(3 << (width.ilog2() - 1)) {
-        0 if width != 192 => 1.02,
-        over => 1.1 + over as f64 / 1500.0,
-    }
+    Rotation::poor_mixing(width).map_or(1.02, |over| 1.1 + over as f64 / 1500.0)
 }

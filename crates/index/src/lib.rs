@@ -32,7 +32,7 @@ pub use query::*;
 pub use raw_json::RawJson;
 pub use records::StoredRecord;
 pub use room::OwnersRoom;
-pub use search::{Found, Hit, Query, Stage, Work, search};
+pub use search::{Found, Hit, Originals, Query, Stage, Work, search};
 pub use snapshot::{LeanSnapshot, Snapshot};
 pub use transaction::Transaction;
 pub use words::{

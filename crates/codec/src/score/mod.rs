@@ -22,6 +22,8 @@ const PRODUCTS: usize = 200;
 const DIFFERENCES: usize = 24;
 /// The least share of a squared distance that is left once the code's error is taken off.
 const LEAST_KEPT: f32 = 1.0 / 16.0;
+/// The share of a distance that float32 usually gets wrong.
+const SUM_ROUNDING: f32 = 1e-7;
 
 #[derive(Clone, Copy, Debug, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(64))]
@@ -74,6 +76,21 @@ impl Scorer {
     pub fn distance(&mut self, anchors: &Anchors, code: &[u8]) -> f32 {
         let distance = self.try_distance(anchors, code).ok();
         distance.filter(|distance| distance.is_finite()).unwrap_or(f32::INFINITY)
+    }
+
+    /// About the standard error of the `distance` that `code` has given, from that of its original.
+    pub fn error(&self, anchors: &Anchors, code: &[u8], distance: f32) -> f32 {
+        let space = anchors.space();
+        let Ok(code) = Code::parse(space, code) else { return 0.0 };
+        let error = code.error(space) * (1.0 + code.stretch);
+        let of_code = match space.metric() {
+            Metric::Dot => self.spread * self.length * error,
+            // The squared error that a distance has had taken off is only roughly known.
+            Metric::Cosine | Metric::L2 => {
+                (2.0 * self.spread * distance.max(0.0).sqrt() + error / 4.0) * error
+            }
+        };
+        of_code + SUM_ROUNDING * distance.abs()
     }
 
     fn try_distance(&mut self, anchors: &Anchors, code: &[u8]) -> Result<f32, CodeError> {

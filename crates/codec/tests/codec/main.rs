@@ -5,6 +5,7 @@
 mod crowds;
 mod damage;
 mod encoding;
+mod errors;
 mod format;
 mod kmeans;
 mod lopsided;

@@ -128,11 +128,12 @@ impl State<'_> {
             }
         }
         drop(candidates);
-        let captures = &mut *self.captures;
+        let (home, captures) = self.home_and_captures();
         (captures.stale, captures.missing, captures.is_behind) =
             (Vec::from_iter(stale), BTreeSet::new(), false);
         if is_whole && keys == live {
             captures.snapshot = whole.without(captures.stale.iter().copied());
+            captures.originals.note_all(home);
         } else {
             self.compare_index(whole);
         }
@@ -141,7 +142,8 @@ impl State<'_> {
 
     /// Works out what the index lacks, and what it has too much.
     pub(super) fn compare_index(&mut self, whole: Snapshot) {
-        let (Home { adds, .. }, captures) = self.home_and_captures();
+        let (home @ Home { adds, .. }, captures) = self.home_and_captures();
+        captures.originals.note_all(home);
         let slots = adds.within(0..captures.flushed + 1);
         let mut is_indexed = vec![false; slots.len()];
         captures.stale.clear();
@@ -357,12 +359,13 @@ impl Region {
         let has_removed = outcome.is_ok()
             || (!stale.is_empty() && self.commit(index, &stale, &[], &old_note).is_ok());
         let state = &mut self.state();
-        let captures = &mut *state.captures;
+        let (home, captures) = state.home_and_captures();
         if has_removed {
             captures.stale.drain(..stale.len());
         }
         if outcome.is_ok() {
             captures.flushed = note.flushed;
+            captures.originals.note(home, &numbers);
             captures.missing.retain(|number| numbers.binary_search(number).is_err());
             state.trim_memtable();
         }

@@ -36,7 +36,7 @@ use crate::context::Context;
 use crate::files::if_writable;
 use crate::log::{Log, Original, Segment};
 use crate::table::{Home, News, Reread, Table, Writes};
-use crate::view::{RegionView, Unindexed};
+use crate::view::{LoggedOriginals, RegionView, Unindexed};
 use crate::{Error, Result};
 
 /// How many adds a long read of the log holds in memory at a time.
@@ -79,6 +79,8 @@ pub struct State<'a> {
 struct Captures {
     /// The index, without `stale`.
     snapshot: Snapshot,
+    /// Where the log has their originals.
+    originals: LoggedOriginals,
     /// The index has taken in the adds up to this one.
     flushed: u64,
     /// The live captures above `flushed`, except those of a large add that has yet to return.
@@ -119,8 +121,11 @@ impl State<'_> {
         if self.home().news.is_empty() {
             return;
         }
-        let News { ended, revived, touched } = std::mem::take(&mut self.home_mut().news);
-        let (Home { adds, .. }, captures) = self.home_and_captures();
+        let News { ended, revived, touched, moved } = std::mem::take(&mut self.home_mut().news);
+        let (home @ Home { adds, .. }, captures) = self.home_and_captures();
+        if !moved.is_empty() {
+            captures.originals.note(home, &moved);
+        }
         if !ended.is_empty() {
             captures.memtable.retain(|capture| adds.is_live(capture.number));
             captures.missing.retain(|&number| adds.is_live(number));
@@ -179,6 +184,7 @@ impl Region {
             name: self.name.clone(),
             records: current.map(|records| records.view.snapshot.clone()),
             captures: captures.snapshot.clone(),
+            originals: captures.originals.clone(),
             memtable: captures.memtable.clone(),
             unloaded: self.unloaded(state),
             version: manifest.map(|manifest| (manifest.version, manifest.epoch)),

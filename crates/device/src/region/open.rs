@@ -16,6 +16,7 @@ use crate::context::{Context, Folder};
 use crate::files::{if_found, if_writable, is_no_folder, is_read_only, unless_read_only};
 use crate::log::{Appender, Log, Stream};
 use crate::table::{Reread, Table};
+use crate::view::LoggedOriginals;
 use crate::{Error, Result};
 
 pub fn log_of(host: &Host, folder: &Folder, device: &str, region: &str) -> Log {
@@ -127,6 +128,7 @@ impl Region {
         let (index, flushed) = flush::open_index(&context, name)?;
         let captures = Captures {
             snapshot: index.snapshot(),
+            originals: LoggedOriginals::new(log.clone(), space.clone()),
             flushed,
             memtable: Vec::new(),
             stale: Vec::new(),

@@ -115,11 +115,16 @@ pub struct News {
     pub revived: Vec<u64>,
     /// The keys whose records may have to be hidden or shown.
     pub touched: Vec<Key>,
+    /// The numbers of adds that have another place in the log.
+    pub moved: Vec<u64>,
 }
 
 impl News {
     pub fn is_empty(&self) -> bool {
-        self.ended.is_empty() && self.revived.is_empty() && self.touched.is_empty()
+        self.ended.is_empty()
+            && self.revived.is_empty()
+            && self.touched.is_empty()
+            && self.moved.is_empty()
     }
 }
 

@@ -161,6 +161,7 @@ impl Home {
         };
         if let Some(at) = self.adds.position(number).filter(has_moved) {
             self.adds.edit(at).location = location;
+            self.news.moved.push(number);
         }
     }
 

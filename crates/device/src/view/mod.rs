@@ -1,6 +1,7 @@
 //! What searches see: one immutable view, swapped by one pointer.
 
 mod count;
+mod originals;
 pub mod search;
 
 use std::borrow::Cow;
@@ -12,6 +13,7 @@ use cellsync_codec::Key;
 use cellsync_index::{Filter, Original, Snapshot, StoredRecord};
 use parking_lot::Mutex;
 
+pub use self::originals::LoggedOriginals;
 use crate::unloaded::Unloaded;
 use crate::{Error, Record, Result, Scope};
 
@@ -33,6 +35,8 @@ pub struct RegionView {
     pub records: Option<Snapshot>,
     /// The device's own captures, apart from the newest.
     pub captures: Snapshot,
+    /// Their originals.
+    pub originals: LoggedOriginals,
     /// The newest.
     pub memtable: Vec<Arc<Unindexed>>,
     /// Any that are in neither.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cellsync_codec::{Key, Space, fingerprint_in};
-use cellsync_index::{Like, Plan, SearchRequest};
+use cellsync_index::{Like, Originals, Plan, SearchRequest, Snapshot};
 use cellsync_protocol::{Dtype, split_capture_id};
 
 use super::{Held, RegionView, View};
@@ -36,9 +36,12 @@ impl View {
             let (point, regions) = self.liked(like, dtype, device)?;
             plan.resolve_like(point, regions);
         }
-        let indexes = Vec::from_iter(regions.iter().flat_map(|region| {
-            region.snapshots().filter(|index| index.count() > 0).map(|index| (&region.name, index))
-        }));
+        let all = regions.iter().flat_map(|region| {
+            let filled = region.snapshots().filter(|index| index.count() > 0);
+            filled.map(|index| ((&region.name, index), region.originals_of(index)))
+        });
+        let (indexes, originals): (Vec<_>, _) = all.unzip();
+        plan.set_originals(originals);
         let mut has_read_all = true;
         let mut rounds = plan.run_rounds(&indexes, |visit| {
             for region in regions {
@@ -103,7 +106,9 @@ impl View {
             let regions = [region, other].map(ToString::to_string);
             return Err(Error::Ambiguous { id: id.to_string(), regions });
         }
-        Ok((liked.point.clone(), same.into_iter().map(|(name, _)| Arc::clone(name)).collect()))
+        let original = self.region(region).and_then(|region| region.original_point(id));
+        let point = original.unwrap_or_else(|| liked.point.clone());
+        Ok((point, same.into_iter().map(|(name, _)| Arc::clone(name)).collect()))
     }
 }
 
@@ -144,6 +149,16 @@ impl Content {
 }
 
 impl RegionView {
+    /// Only the device's own captures have any.
+    fn originals_of(&self, index: &Snapshot) -> Option<&dyn Originals> {
+        std::ptr::eq(index, &self.captures).then_some(&self.originals)
+    }
+
+    /// The exact point of an indexed capture, if the log gives it.
+    fn original_point(&self, id: &str) -> Option<Vec<f32>> {
+        self.originals.point_of(self.captures.get(id)?.key())
+    }
+
     pub fn content_of(&self, id: &str) -> Result<Option<Content>> {
         let undecoded =
             || Error::Damaged(format!("the disk doesn't give the vector of {id:?} for now"));

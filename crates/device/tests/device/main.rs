@@ -11,6 +11,7 @@ mod journal;
 mod keys;
 mod listing;
 mod opening;
+mod originals;
 mod process;
 mod refusals;
 mod space;

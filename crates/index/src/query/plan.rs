@@ -9,7 +9,7 @@ use super::cursor::Cursor;
 use super::name::Name;
 use super::{Candidate, DEFAULT_K, Like, RequestError, SearchRequest};
 use crate::words::Landmarks;
-use crate::{Filter, TextQuery};
+use crate::{Filter, Originals, TextQuery};
 
 /// A search that is ready to run, once any [`Plan::like`] has been [resolved](Plan::resolve_like).
 #[derive(Debug)]
@@ -29,6 +29,8 @@ pub struct Plan<'a> {
     device: Option<&'a str>,
     /// The regions that the device searches.
     regions: Vec<Arc<str>>,
+    /// Those of each index that it is run on, if that has any.
+    pub(super) originals: Vec<Option<&'a dyn Originals>>,
 }
 
 impl<'a> Plan<'a> {
@@ -68,6 +70,7 @@ impl<'a> Plan<'a> {
             liked_in,
             device,
             regions: Vec::new(),
+            originals: Vec::new(),
         })
     }
 
@@ -94,6 +97,11 @@ impl<'a> Plan<'a> {
     /// Takes the regions that a device searches.
     pub fn set_regions(&mut self, regions: Vec<Arc<str>>) {
         self.regions = regions;
+    }
+
+    /// Takes the originals of each index that it will be run on. They settle what codes leave in doubt.
+    pub fn set_originals(&mut self, originals: Vec<Option<&'a dyn Originals>>) {
+        self.originals = originals;
     }
 
     /// What a cursor knows a hit by. A reassignment may move a device's own capture between two pages.

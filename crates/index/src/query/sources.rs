@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{Candidate, HitPage, Plan, Rank, Round, Rounds, text};
 use crate::filter::Selection;
-use crate::search::search_among;
+use crate::search::{Rivals, Settling, search_among};
 use crate::{Hit, Original, Query, Ranker, Snapshot};
 
 /// Some indexes, each with its region.
@@ -37,7 +37,16 @@ impl Plan<'_> {
             ranker.iter_mut().filter(|_| round.doubts_guesses).for_each(Ranker::doubt_guesses);
             let mut best = match &ranker {
                 Some(ranker) => self.most_relevant(round, indexes, ranker, &mut unindexed),
-                None => self.nearest_in(round, indexes),
+                None => {
+                    let rivals = &mut |query: &[f32]| {
+                        let mut distances = Vec::new();
+                        unindexed(&mut |_, it| {
+                            distances.push(self.space.distance(query, &it.point))
+                        });
+                        distances
+                    };
+                    self.nearest(round, indexes, None, Some(rivals))
+                }
             };
             self.add_unindexed(round, ranker.as_ref(), &mut unindexed, &mut best);
             rounds.take_and_count(best, |filter| {
@@ -49,19 +58,25 @@ impl Plan<'_> {
 
     /// A round's candidates among some indexes, best first, for a plan without `text`.
     pub fn nearest_in(&self, round: &Round, indexes: Indexes<'_>) -> Vec<Candidate> {
-        self.nearest(round, indexes, self.point.as_ref().expect("like is resolved"), None)
+        self.nearest(round, indexes, None, None)
     }
 
     pub(super) fn nearest(
         &self,
         round: &Round,
         indexes: Indexes<'_>,
-        point: &[f32],
         selections: Option<Vec<Selection>>,
+        rivals: Option<Rivals<'_>>,
     ) -> Vec<Candidate> {
+        let point = self.point.as_ref().expect("like is resolved");
         let snapshots = Vec::from_iter(indexes.iter().map(|(_, snapshot)| *snapshot));
         let query = Query { point, k: round.k, filter: round.filter(self) };
-        let found = search_among(&snapshots, query, selections);
+        let found = search_among(
+            &snapshots,
+            query,
+            selections,
+            Settling { originals: &self.originals, rivals },
+        );
         let candidate = |Hit { part, distance, record }| Candidate {
             rank: Rank::by_distance(distance),
             region: indexes[part].0.clone(),

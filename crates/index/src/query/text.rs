@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use cellsync_codec::Scorer;
 use cellsync_kernels::prefetch;
+use itertools::Itertools;
 use rustc_hash::FxHashSet;
 
 use super::sources::{Indexes, VisitUnindexed};
 use super::{Candidate, Plan, Rank, Round};
 use crate::records::{Records, Row};
+use crate::search::{margin, rescore};
 use crate::{
     DistanceScale, Filter, PayloadTerms, Ranker, Snapshot, TextQuery, WordCounts, WordScore,
 };
@@ -25,6 +27,9 @@ struct Match {
     rank: Rank,
     index: usize,
     row: Row,
+    words: WordScore,
+    /// How far its original's distance may be from its code's, if that can be read.
+    margin: f32,
 }
 
 /// Weighs the words among all the records that a search covers, whatever its `filter`. That
@@ -70,16 +75,14 @@ impl Plan<'_> {
 
         // So it needs good enough words to be a hit. The nearest of those that have them raise that bar.
         let mut searched_above = None;
-        while let (Some(point), Some(distance), Some(worst)) =
-            (&self.point, reach, best.get(round.k - 1))
-        {
+        while let (Some(distance), Some(worst)) = (reach, best.get(round.k - 1)) {
             let bar = ranker
                 .highest_short_of(|words| self.rank_by_words(ranker, words, distance) < worst.rank);
             if best_unranked <= Some(bar) || searched_above.replace(bar) >= Some(bar) {
                 break;
             }
             let above = parts().map(|(part, selection)| ranker.above(part, selection, bar));
-            let nearest = self.nearest(round, indexes, point, Some(above.collect()));
+            let nearest = self.nearest(round, indexes, Some(above.collect()), None);
             reach = self.add_nearest(round, ranker, nearest, &mut best);
         }
         best
@@ -115,13 +118,15 @@ impl Plan<'_> {
         best: &mut Vec<Candidate>,
     ) {
         let mut matches = self.matches(rows, indexes, ranker);
-        matches.retain(|one| best.get(round.k - 1).is_none_or(|worst| one.rank < worst.rank));
+        let worst = best.get(round.k - 1).map(|worst| worst.rank);
+        self.settle(round, indexes, ranker, worst, &mut matches);
+        matches.retain(|one| worst.is_none_or(|worst| one.rank < worst));
         matches.sort_by_key(|one| one.rank);
 
         let records = |one: &Match| (&indexes[one.index].1.records, one.row);
         Records::expect_hits(&Vec::from_iter(matches.iter().take(round.k).map(records)));
         let known = FxHashSet::from_iter(best.iter().map(|it| (&*it.region, it.id.as_str())));
-        let read = |&Match { rank, index, row }: &Match| {
+        let read = |&Match { rank, index, row, .. }: &Match| {
             let (region, snapshot) = indexes[index];
             let record = snapshot.records.checked(row)?;
             let is_new = !known.contains(&(&**region, record.id.as_str()));
@@ -135,6 +140,35 @@ impl Plan<'_> {
         best.truncate(round.k);
     }
 
+    /// Ranks by its original each of the `matches` that has one, and may be a hit that beats the `worst`.
+    fn settle(
+        &self,
+        round: &Round,
+        indexes: Indexes<'_>,
+        ranker: &Ranker<'_>,
+        worst: Option<Rank>,
+        matches: &mut [Match],
+    ) {
+        let has_doubts = matches.iter().any(|one| one.margin > 0.0);
+        let Some(point) = self.point.as_ref().filter(|_| has_doubts) else { return };
+        let moved = |one: &Match, margins: f32| {
+            self.rank_by_words(ranker, one.words, one.rank.distance + margins * one.margin)
+        };
+        let sure = matches.iter().map(|one| moved(one, 1.0)).sorted().nth(round.k - 1);
+        let bar = sure.into_iter().chain(worst).min();
+        for (index, originals) in self.originals.iter().enumerate() {
+            let Some(originals) = originals else { continue };
+            let mut hopeful =
+                Vec::from_iter(matches.iter_mut().filter(|one| {
+                    one.index == index && bar.is_none_or(|bar| moved(one, -1.0) <= bar)
+                }));
+            let rows = Vec::from_iter(hopeful.iter().map(|one| one.row));
+            rescore(&indexes[index].1.records, *originals, point, &rows, |at, distance| {
+                hopeful[at].rank = self.rank_by_words(ranker, hopeful[at].words, distance);
+            });
+        }
+    }
+
     /// The indexes' records that are nearest to any vector. The first round of the first page also
     /// learns from them, and from the unindexed records, what counts as near.
     fn nearest_with_scale(
@@ -143,8 +177,10 @@ impl Plan<'_> {
         indexes: Indexes<'_>,
         unindexed: impl FnOnce(VisitUnindexed<'_>),
     ) -> Vec<Candidate> {
-        let Some(point) = &self.point else { return Vec::new() };
-        let nearest = self.nearest(round, indexes, point, None);
+        if self.point.is_none() {
+            return Vec::new();
+        }
+        let nearest = self.nearest_in(round, indexes);
         if self.cursor.scale.get().is_none() {
             let mut all = nearest[..nearest.len().min(LEAST_NEAREST)].to_vec();
             self.add_unindexed(&round.with_k(LEAST_NEAREST), None, unindexed, &mut all);
@@ -170,19 +206,23 @@ impl Plan<'_> {
         let mut matches = Vec::new();
         for (index, ((_, snapshot), best)) in indexes.iter().zip(rows).enumerate() {
             let distances = self.distances(&snapshot.records, &best);
+            let has_originals = self.originals.get(index).is_some_and(Option::is_some);
             let sound =
-                best.into_iter().zip(distances).filter(|(_, distance)| distance.is_finite());
-            matches.extend(sound.map(|((row, words), distance)| Match {
+                best.into_iter().zip(distances).filter(|(_, (distance, _))| distance.is_finite());
+            matches.extend(sound.map(|((row, words), (distance, margin))| Match {
                 rank: self.rank_by_words(ranker, words, distance),
                 index,
                 row,
+                words,
+                margin: if has_originals { margin } else { 0.0 },
             }));
         }
         matches
     }
 
-    fn distances(&self, records: &Records, rows: &[(Row, WordScore)]) -> Vec<f32> {
-        let mut distances = vec![0.0; rows.len()];
+    /// Each row's distance by its code, and the margin of that.
+    fn distances(&self, records: &Records, rows: &[(Row, WordScore)]) -> Vec<(f32, f32)> {
+        let mut distances = vec![(0.0, 0.0); rows.len()];
         let Some(point) = self.point.as_ref().filter(|_| !rows.is_empty()) else {
             return distances;
         };
@@ -192,8 +232,9 @@ impl Plan<'_> {
             codes.iter().for_each(|code| prefetch(code));
             let mut scorer = Scorer::default();
             scorer.set_query(records.anchors(), point);
-            for ((distance, code), &(row, _)) in distances.iter_mut().zip(&codes).zip(rows) {
-                *distance = scorer.distance(records.anchors(), code);
+            for ((scored, code), &(row, _)) in distances.iter_mut().zip(&codes).zip(rows) {
+                let distance = scorer.distance(records.anchors(), code);
+                *scored = (distance, margin(&scorer, records.anchors(), code, distance));
                 if !distance.is_finite() {
                     // This notes the damage, which the answer must own up to.
                     records.checked(row);

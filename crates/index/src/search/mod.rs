@@ -3,11 +3,13 @@
 //! A search `scan`s each snapshot's one-bit codes in rounds, the nearest leaves first, until the
 //! `stop` rule ends it. Each code gives an estimate and a lower bound, and the rows whose
 //! bounds could beat the worst hit are `rerank`ed by their full codes. Where a branch has planes, a
-//! `sieve` first drops most rows by a few of their signs. An answer depends only on the snapshots and the query.
+//! `sieve` first drops most rows by a few of their signs. Where a part has originals, those settle the
+//! `doubts` that its codes leave. An answer depends only on the snapshots, those originals and the query.
 
 mod batch;
 mod blocks;
 mod calibrate;
+mod doubts;
 mod hits;
 mod lookahead;
 mod matches;
@@ -31,6 +33,8 @@ use cellsync_codec::Metric;
 use cellsync_host::Paging;
 
 pub(crate) use self::calibrate::{Calibrated, Trials};
+pub use self::doubts::Originals;
+pub(crate) use self::doubts::{Rivals, Settling, margin, rescore};
 use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
 pub(crate) use self::stop::StopRule;
@@ -95,6 +99,8 @@ pub(crate) struct Part<'a> {
     /// How many rows the leaves hold, live or dead.
     pub rows: usize,
     pub rule: StopRule,
+    /// Whether the search can score its rows by their [`Originals`].
+    pub has_originals: bool,
 }
 
 /// An index of no more rows is taken to be in memory, since finding out takes system calls.
@@ -128,7 +134,7 @@ fn can_leaves_rank(metric: Metric, worst: f32) -> bool {
 
 /// Searches `parts`, which share one space, as if they were one index. It waits for no lock.
 pub fn search<'a>(parts: &[&'a Snapshot], query: Query<'_>) -> Found<'a> {
-    search_among(parts, query, None)
+    search_among(parts, query, None, Settling::default())
 }
 
 /// [`search`] among just the `selections`, if given: one for each part, of rows that pass the filter.
@@ -136,9 +142,10 @@ pub(crate) fn search_among<'a>(
     parts: &[&'a Snapshot],
     query: Query<'_>,
     selections: Option<Vec<Selection>>,
+    settling: Settling<'_, '_>,
 ) -> Found<'a> {
     if parts.first().is_none_or(|part| part.anchors().space().metric() != Metric::Dot) {
-        return search_as_it_is(parts, query, selections, 0.0);
+        return search_as_it_is(parts, query, selections, settling, 0.0);
     }
     // Under dot a query's length changes no rank, but its square may underflow. A power of two scales exactly.
     let largest = query.point.iter().fold(f32::MIN_POSITIVE, |most, value| most.max(value.abs()));
@@ -146,7 +153,7 @@ pub(crate) fn search_among<'a>(
     let point = &Vec::from_iter(query.point.iter().map(|value| value / unit));
     let own_distance = parts[0].anchors().space().distance(point, query.point);
     let mut found =
-        search_as_it_is(parts, Query { point, ..query }, selections, own_distance);
+        search_as_it_is(parts, Query { point, ..query }, selections, settling, own_distance);
     found.hits.iter_mut().for_each(|hit| hit.distance *= unit);
     found
 }
@@ -155,10 +162,13 @@ fn search_as_it_is<'a>(
     parts: &[&'a Snapshot],
     query: Query<'_>,
     selections: Option<Vec<Selection>>,
+    mut settling: Settling<'_, '_>,
     own_distance: f32,
 ) -> Found<'a> {
-    let parts: Vec<Part<'a>> =
-        parts.iter().map(|part| part.search_index.part(&part.records)).collect();
+    let parts = Vec::from_iter(parts.iter().enumerate().map(|(at, part)| Part {
+        has_originals: settling.of(at).is_some(),
+        ..part.search_index.part(&part.records)
+    }));
     let standby = parts.iter().any(scan::is_shared).then(workers::stand_by);
     let filter = query.filter.filter(|filter| !filter.is_empty());
     let select = |filter: &Filter| parts.iter().map(|part| filter.select(part.records)).collect();
@@ -191,8 +201,9 @@ fn search_as_it_is<'a>(
         }
         workers
     };
-    let hits = |best: &[Scored]| {
-        let best = &best[..k.min(best.len())];
+    let mut answer = |searcher: &Searcher, work: Work| {
+        let best = &searcher.best()[..k.min(searcher.best().len())];
+        let best = settling.settle(&parts, query.point, best, searcher.contenders());
         let rows = Vec::from_iter(best.iter().map(|hit| (records(hit.part), hit.row)));
         let hit = |(hit, record): (&Scored, Option<_>)| {
             Some(Hit {
@@ -204,7 +215,8 @@ fn search_as_it_is<'a>(
         // The helpers have gone to sleep while the finalists were read.
         let is_outlined = parts.iter().any(Part::is_outlined);
         let workers = &mut if is_outlined { Workers::default() } else { workers() };
-        Vec::from_iter(best.iter().zip(hits::read(&rows, workers)).filter_map(hit))
+        let hits = Vec::from_iter(best.iter().zip(hits::read(&rows, workers)).filter_map(hit));
+        Found { hits, work }
     };
     Searcher::with(|searcher| {
         let work = match selections {
@@ -213,13 +225,13 @@ fn search_as_it_is<'a>(
             }
             _ => searcher.scan(task),
         };
-        let found = Found { hits: hits(searcher.best()), work };
+        let found = answer(searcher, work);
         if found.hits.len() == k && can_leaves_rank(metric, found.hits[k - 1].distance) {
             return found;
         }
         // Only damage, a rare false match or tiny rows lead here. Speed is beside the point.
         let work = searcher
             .score_all(task, |part, row| records(part).checked(row).is_some_and(|it| passes(&it)));
-        Found { hits: hits(searcher.best()), work }
+        answer(searcher, work)
     })
 }

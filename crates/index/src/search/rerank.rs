@@ -4,6 +4,7 @@ use std::f32::consts::FRAC_1_SQRT_2;
 
 use super::Part;
 use super::batch::{Harvests, Sample, Taken, count_newer};
+use super::doubts::Contender;
 use super::matches::MatchTask;
 use super::score::{Finalist, Scoring, Share, Wanted};
 use super::workers::{SHARES, Workers};
@@ -81,10 +82,11 @@ pub(super) struct Reranker {
     point: Vec<f32>,
     /// A part and a row that may be no hit.
     excluded: Option<(u32, Row)>,
-    /// The `k` nearest rows so far, nearest first. A finalist stands at its upper bound.
+    /// The `k` nearest rows so far, nearest first. A finalist or a contender stands at its upper bound.
     best: Vec<Scored>,
     uses_outlines: bool,
     finalists: Vec<Finalist>,
+    pub contenders: Vec<Contender>,
     k: usize,
     /// How many codes and outlines have been scored, and their bytes.
     pub scored: usize,
@@ -106,6 +108,8 @@ impl Reranker {
         }
         self.best.clear();
         self.finalists.clear();
+        self.contenders.clear();
+        self.contenders.shrink_to(KEPT_CANDIDATES);
         self.uses_outlines = uses_outlines;
         (self.k, self.scored, self.outlined, self.bytes) = (k, 0, 0, 0);
     }
@@ -336,6 +340,7 @@ impl Reranker {
             self.outlined += std::mem::take(&mut share.outlined);
             self.bytes += std::mem::take(&mut share.bytes);
             self.finalists.append(&mut share.finalists);
+            self.contenders.append(&mut share.contenders);
             for one in share.scored.drain(..) {
                 if self.best.get(most - 1).is_none_or(|worst| one < *worst)
                     && let at = self.best.partition_point(|other| *other < one)

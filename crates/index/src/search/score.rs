@@ -5,6 +5,7 @@ use cellsync_host::{Fetch, Paging, fetch_all};
 use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::Part;
+use super::doubts::{self, Contender};
 use super::lookahead::Lookahead;
 use super::matches::Screened;
 use super::rerank::Scored;
@@ -101,6 +102,7 @@ pub(super) struct Share {
     pub bytes: usize,
     pub scored: Vec<Scored>,
     pub finalists: Vec<Finalist>,
+    pub contenders: Vec<Contender>,
     /// A filter's matches that wait for a limit.
     pub screened: Vec<Screened>,
 }
@@ -136,7 +138,7 @@ impl Share {
     }
 
     fn score_live(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
-        let Share { scorers, count, outlined, bytes, scored, finalists, .. } = self;
+        let Share { scorers, count, outlined, bytes, scored, finalists, contenders, .. } = self;
         let (records, limit) = (|one: &Wanted| scoring.records(one), scoring.limit);
         let rows = Lookahead::new(rows.iter(), |one| {
             let (records, word) = (records(one), one.row as usize / 64);
@@ -198,8 +200,15 @@ impl Share {
             }
             *count += 1;
             let distance = scorer.distance(anchors, code);
-            if distance <= limit && distance.is_finite() {
-                scored.push(Scored { distance, part, row });
+            let margin = match scoring.parts[part as usize].has_originals {
+                true => doubts::margin(scorer, anchors, code, distance),
+                false => 0.0,
+            };
+            let contender = Contender { scored: Scored { distance, part, row }, margin };
+            if contender.least() <= limit && contender.most().is_finite() {
+                contenders.extend(scoring.parts[part as usize].has_originals.then_some(contender));
+                let distance = contender.most();
+                scored.extend((distance <= limit).then_some(Scored { distance, part, row }));
             } else if distance > at_most || is_blank(code) {
                 // This notes any damage, which the answer must own up to.
                 records(one).checked(row);

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
+use super::doubts::Contender;
 use super::rerank::{Reranker, Scored};
 use super::scan::{self, Round, Scan, Shards};
 use super::scope::Scope;
@@ -66,6 +67,11 @@ impl Searcher {
     /// The best rows of the last search, nearest first.
     pub fn best(&self) -> &[Scored] {
         self.reranker.best()
+    }
+
+    /// The rows that have originals and came within a limit of the last search, some more than once.
+    pub fn contenders(&self) -> &[Contender] {
+        &self.reranker.contenders
     }
 
     /// Searches the leaves, as far as each part's stop rule says. If the leaves prove damaged, it scores

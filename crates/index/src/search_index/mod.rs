@@ -226,7 +226,13 @@ impl SearchIndex {
     pub fn part<'a>(&'a self, records: &'a Records) -> Part<'a> {
         let rule = self.calibrated(records).map_or(StopRule::USUAL, |it| it.rule);
         let rows = self.tree.totals.rows;
-        Part { records, branches: &self.tree.branches, rows, rule: rule.among(rows) }
+        Part {
+            records,
+            branches: &self.tree.branches,
+            rows,
+            rule: rule.among(rows),
+            has_originals: false,
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod drift;
 mod mixtures;
 mod near_copies;
 mod odd_scales;
+mod originals;
 mod planes;
 mod scattered;
 

@@ -1,26 +1,28 @@
-//! Finding and listing the ids that two folders of one name have written without knowing of each other.
+//! Storing and listing the ids that two folders of one name have written without knowing of each other.
 //!
-//! The folder whose write arrives second asks, so each conflict is found once. See
-//! journal/listing-conflicts.md.
+//! The log itself shows [two adds that clash](clashes). Whether a delete was blind only its folder
+//! knows, so that [asks for a check](checks), whose finds are stored. See journal/listing-conflicts.md.
+
+mod checks;
+mod clashes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cellsync_admin::WriteKind;
+use cellsync_protocol::Digest;
 use cellsync_protocol::v2::{Timestamp, WriteId};
-use cellsync_protocol::{Digest, StreamId};
-use cellsync_store::log::Slot;
 use cellsync_store::{Error, Fault, Result, leading_number};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
-use super::entry::Entry;
-use super::live_captures::Wanted;
-use super::lookup::Logged;
+pub use self::checks::Folder;
+use self::clashes::clashes;
+use super::id_index::Fingerprint;
+use super::id_writes::KeptWrite;
 use super::retention::overtaken;
-use super::{Head, KeptWrite, PublishedIds, Region, Replay, Undone};
+use super::{Head, PublishedIds, Region, Replay};
 
 const PARALLEL_OBJECTS: usize = 32;
 
@@ -34,167 +36,115 @@ pub struct Conflict {
     /// Whether that write is the loser.
     pub has_lost: bool,
     slot: u64,
-    /// The winner's, if the log keeps that. A higher write settles the conflict.
+    /// The winner's, if the log keeps that.
     highest: Timestamp,
 }
 
-/// What is known of the folder that asks.
-pub struct Folder<'a> {
-    /// Its writes beat all of its name's up to this slot.
-    pub accounted_slot: u64,
-    /// The last of its writes in each of its streams.
-    pub own: &'a BTreeMap<StreamId, u64>,
-    /// The back office's writes up to this time stand for what a restore has lost.
-    pub time_floor: u64,
-    /// Its writes that the back office may never have known of, and that lose to those all the same.
-    pub unheard: &'a [WriteId],
-}
-
-/// The writes to one id, from the newest back.
+/// Where the conflicts of one id can be read.
 #[derive(Default)]
-struct Meeting {
-    /// The highest of the folder's, with its name and its slot.
-    own: Option<(KeptWrite, WriteId, u64)>,
-    /// The highest of other folders' that were logged before one of its own.
-    rival: Option<KeptWrite>,
-    /// The same for the back office.
-    office: Option<KeptWrite>,
-    /// Whether another has written the id since.
-    is_followed: bool,
+struct Sources {
+    last_slot: u64,
+    stored: Vec<Path>,
+    /// The slot of one of its clashes.
+    clash: Option<(u64, Fingerprint)>,
 }
 
-impl Meeting {
-    fn add_earlier(&mut self, write: KeptWrite, slot: u64, folder: &Folder<'_>) {
-        let is_own = |name: &WriteId| folder.own.get(&name.stream) >= Some(&name.seq);
-        let is_unheard =
-            self.own.as_ref().is_some_and(|(_, name, _)| folder.unheard.contains(name));
-        let highest = match write.name {
-            Some(name) if is_own(&name) => {
-                if self.own.as_ref().is_none_or(|(it, ..)| it.timestamp < write.timestamp) {
-                    self.own = Some((write, name, slot));
-                }
-                return;
-            }
-            _ if self.own.is_none() => {
-                self.is_followed = true;
-                return;
-            }
-            Some(_) => &mut self.rival,
-            None if write.timestamp.time > folder.time_floor || is_unheard => &mut self.office,
-            None => return,
-        };
-        if highest.as_ref().is_none_or(|it| it.timestamp < write.timestamp) {
-            *highest = Some(write);
-        }
+impl Conflict {
+    /// The back office's writes may have equal timestamps, so their slots have to tell.
+    fn is_settled_by(&self, write: &KeptWrite) -> bool {
+        let is_later = write.timestamp > self.highest
+            || (write.slot > self.slot && write.timestamp.beats(self.highest));
+        is_later && write.can_settle()
     }
+}
 
-    /// The write that the folder's has met. It is meant to beat the back office's, and two deletes agree.
-    fn met(&self) -> Option<&KeptWrite> {
-        let (own, ..) = self.own.as_ref()?;
-        let office = self.office.iter().filter(|it| it.timestamp > own.timestamp);
-        let met = self.rival.iter().chain(office).max_by_key(|it| it.timestamp)?;
-        let deletes = |kind| matches!(kind, WriteKind::Delete | WriteKind::OfficeDelete);
-        (!deletes(own.kind) || !deletes(met.kind)).then_some(met)
+impl KeptWrite {
+    /// A promotion writes nothing new.
+    fn can_settle(&self) -> bool {
+        !self.is_undone && !self.is_promotion
     }
 }
 
 impl Replay {
-    /// The conflicts of a `folder`'s writes to `ids`, once they are stored. With `published` it also finds
-    /// those whose winner the log has forgotten.
-    pub async fn find_conflicts(
-        &self,
-        ids: &BTreeSet<String>,
-        folder: &Folder<'_>,
-        head: &Head,
-        published: Option<Arc<impl PublishedIds>>,
-    ) -> Result<Vec<Conflict>> {
-        let meetings = self.meetings(ids, folder, head).await?;
-        let mut beaten = BTreeSet::new();
-        if let Some(published) = published {
-            let just_above = meetings.iter().filter_map(|(id, meeting)| {
-                let (own, ..) = meeting.own.as_ref()?;
-                let time = own.timestamp.time.max(folder.time_floor);
-                (!meeting.is_followed && meeting.rival.is_none() && meeting.office.is_none())
-                    .then(|| (id.clone(), Timestamp::of_cloud(time)))
-            });
-            beaten.extend(published.beaten(head.state.version, just_above.collect()).await?);
-        }
-        let conflict = |(id, meeting): (String, Meeting)| {
-            let (met, is_beaten) = (meeting.met().map(|it| it.timestamp), beaten.contains(&id));
-            let (KeptWrite { timestamp, logged_unix_ms, .. }, write, slot) = meeting.own?;
-            let highest = met.or(is_beaten.then_some(timestamp))?.max(timestamp);
-            let has_lost = is_beaten || highest > timestamp;
-            Some(Conflict { id, write, logged_unix_ms, has_lost, slot, highest })
-        };
-        let conflicts = Vec::from_iter(meetings.into_iter().filter_map(conflict));
-        let puts = Vec::from_iter(conflicts.iter().map(|it| self.region.store_conflict(it)));
-        stream::iter(puts).buffer_unordered(PARALLEL_OBJECTS).try_collect::<()>().await?;
-        Ok(conflicts)
-    }
-
-    async fn meetings(
-        &self,
-        ids: &BTreeSet<String>,
-        folder: &Folder<'_>,
-        head: &Head,
-    ) -> Result<BTreeMap<String, Meeting>> {
-        let (mut all, mut undone) = (BTreeMap::<_, Meeting>::new(), Undone::default());
-        if folder.accounted_slot >= head.slot {
-            return Ok(all);
-        }
-        let slots = head.state.deleted_slot.max(folder.accounted_slot + 1)..=head.slot;
-        let (wanted, floor) = (Arc::new(Wanted::new(ids, 0, 0)), self.region.log.floor().await?);
-        let read = |slot: Arc<Slot<Entry>>| {
-            let number = slot.number;
-            self.logged_in(wanted.clone(), slot).map_ok(move |logged| (number, logged))
-        };
-        let mut slots = self.search_log(&wanted, slots, floor, &read);
-        while let Some((slot, logged)) = slots.try_next().await.map_err(overtaken)? {
-            for (version, logged) in logged.into_iter().rev() {
-                match logged {
-                    Logged::Write { can_be_undone: true, .. } if undone.has(version) => {}
-                    Logged::Write { id, write, .. } => {
-                        all.entry(id).or_default().add_earlier(write, slot, folder)
-                    }
-                    Logged::Rollback { to, until } => {
-                        undone.add_earlier_rollback(version, to, until)
-                    }
-                }
-            }
-        }
-        Ok(all)
-    }
-
-    /// The unsettled ones among the first `most` stored conflicts `after` a cursor, oldest first. Then
-    /// the cursor of the rest, if there are more.
+    /// One unsettled conflict for each of the first `most` ids `after` a cursor that has any, oldest
+    /// first. Then the cursor of the rest, if there are more.
     pub async fn open_conflicts(
         &self,
         head: &Head,
         after: Option<&str>,
         most: usize,
+        published: &Arc<impl PublishedIds>,
     ) -> Result<(Vec<Conflict>, Option<String>)> {
-        let (store, floor) = (&self.region.context.store, self.region.log.floor().await?);
-        let kept = floor.max(head.state.deleted_slot)..=head.slot;
-        let is_wanted = |path: &Path| {
-            leading_number(path).is_some_and(|slot| kept.contains(&slot)) && path.filename() > after
-        };
-        let objects = store.list_where(&self.region.conflicts(), is_wanted).await?;
-        let (page, rest) = objects.split_at(most.min(objects.len()));
-        let next = page.last().filter(|_| !rest.is_empty()).and_then(|it| it.location.filename());
-        let reads = Vec::from_iter(page.iter().map(|it| store.get_value::<Conflict>(&it.location)));
+        let mut page = self.conflict_sources(head, published).await.map_err(overtaken)?;
+        page.retain(|(cursor, _)| Some(&**cursor) > after);
+        let has_more = page.len() > most;
+        page.truncate(most);
+        let next = page.last().filter(|_| has_more).map(|(cursor, _)| cursor.clone());
+
+        let (store, paths) = (&self.region.context.store, page.iter().flat_map(|it| &it.1.stored));
+        let reads = Vec::from_iter(paths.map(|path| store.get_value::<Conflict>(path)));
         let stored: Vec<_> = stream::iter(reads).buffered(PARALLEL_OBJECTS).try_collect().await?;
-        let mut open = Vec::from_iter(stored.into_iter().flatten());
-        let ids = open.iter().map(|it| it.id.clone()).collect();
-        let highest = self.highest_timestamps(&ids, head).await.map_err(overtaken)?;
-        open.retain(|it| highest.get(&it.id) <= Some(&it.highest));
-        Ok((open, next.map(str::to_owned)))
+        let mut slots = BTreeMap::<_, BTreeSet<_>>::new();
+        for (slot, id) in page.iter().filter_map(|(_, sources)| sources.clash) {
+            slots.entry(slot).or_default().insert(id);
+        }
+        let mut ids = self.added_ids(slots, None).await.map_err(overtaken)?;
+        ids.extend(stored.iter().flatten().map(|it| it.id.clone()));
+        let mut histories = self.comparable(&ids, head, published).await.map_err(overtaken)?;
+        histories.add_imports(published).await?;
+
+        // A stored one comes first, as it keeps its time through a restore.
+        let writes_to = |id: &str| histories.by_id.get(id).into_iter().flatten();
+        let stored = stored.into_iter().flatten();
+        let stored = stored.filter(|it| !writes_to(&it.id).any(|write| it.is_settled_by(write)));
+        let clashes = histories.by_id.iter().flat_map(|(id, writes)| clashes(id, writes));
+        let mut open = BTreeMap::new();
+        for conflict in stored.chain(clashes.filter(|it| it.is_open).map(|it| it.conflict)) {
+            open.entry(Digest::of(conflict.id.as_bytes()).to_string()).or_insert(conflict);
+        }
+        let open = page.iter().filter_map(|(cursor, _)| open.remove(cursor.split_once('-')?.1));
+        Ok((open.collect(), next))
+    }
+
+    /// Those of each id that has had a conflict in the kept slots, in the order of their cursors.
+    async fn conflict_sources(
+        &self,
+        head: &Head,
+        published: &Arc<impl PublishedIds>,
+    ) -> Result<Vec<(String, Sources)>> {
+        let kept = self.kept_slots(head).await?;
+        let mut by_digest = BTreeMap::<String, Sources>::new();
+        for object in self.region.context.store.list(&self.region.conflicts()).await? {
+            let path = object.location;
+            let slot = leading_number(&path).filter(|slot| kept.contains(slot));
+            if let Some((slot, digest)) =
+                slot.zip(path.filename().and_then(|it| it.split('-').nth(1)))
+            {
+                let sources = by_digest.entry(digest.into()).or_default();
+                sources.last_slot = sources.last_slot.max(slot);
+                sources.stored.push(path);
+            }
+        }
+        for (slot, id, digest) in self.all_clashes(head, published).await? {
+            let sources = by_digest.entry(digest.to_string()).or_default();
+            (sources.last_slot, sources.clash) = (sources.last_slot.max(slot), Some((slot, id)));
+        }
+        let named =
+            |(digest, it): (String, Sources)| (format!("{:016}-{digest}", it.last_slot), it);
+        Ok(BTreeMap::from_iter(by_digest.into_iter().map(named)).into_iter().collect())
+    }
+
+    /// The slots up to `head` that are neither collected nor from before the region's deletion.
+    async fn kept_slots(&self, head: &Head) -> Result<RangeInclusive<u64>> {
+        Ok(self.region.log.floor().await?.max(head.state.deleted_slot).max(1)..=head.slot)
     }
 }
 
 impl Region {
-    /// A repeat stores it under the same name.
+    /// A repeat stores it under the same name, and another folder's check under another.
     async fn store_conflict(&self, conflict: &Conflict) -> Result<()> {
-        let name = format!("{:016}-{}", conflict.slot, Digest::of(conflict.id.as_bytes()));
+        let (id, write) = (Digest::of(conflict.id.as_bytes()), Digest::of_value(&conflict.write));
+        let name = format!("{:016}-{id}-{:.16}", conflict.slot, write.to_string());
         self.context.store.put_value(&self.conflicts().join(name), conflict).await
     }
 

@@ -5,6 +5,8 @@
 //! It is named by its last slot's digest, so rivals store the same bytes, and a segment of another
 //! history is never read.
 
+mod repeats;
+
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -23,7 +25,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
-use super::live_captures::Wanted;
+use super::id_writes::Wanted;
 use super::replay::WINDOW;
 use super::{Region, Replay};
 
@@ -164,7 +166,7 @@ impl Replay {
         wanted: &'a Wanted,
         slots: RangeInclusive<u64>,
         floor: u64,
-        read: &'a (impl Fn(Arc<Slot<Entry>>) -> F + Sync),
+        read: impl Fn(Arc<Slot<Entry>>) -> F + Copy + Send + 'a,
     ) -> BoxStream<'a, Result<T>> {
         let read = move |number| async move {
             let slot = self.slot(number).await?;

@@ -5,7 +5,7 @@
 //! regions/REGION/marks/DEVICE/N                       an archive of a device's older streams
 //! regions/REGION/acknowledged                         how far the back office has the feed
 //! regions/REGION/ids/                                 an index of captures' ids, for promotions
-//! regions/REGION/conflicts/N-DIGEST                   a conflict whose second write is in slot N
+//! regions/REGION/conflicts/N-ID-WRITE                 a conflict whose second write is in slot N
 //! ```
 
 #![allow(missing_docs, reason = "only a node's own crates call this one")]
@@ -26,6 +26,7 @@ mod fences;
 mod frames;
 pub mod history;
 mod id_index;
+mod id_writes;
 mod kept_commits;
 mod key_id;
 mod live_captures;
@@ -66,9 +67,10 @@ pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
 pub use feed::{Cursor, FeedEntry};
 pub use frames::open_frame;
 pub use id_index::{Fingerprint, spans};
+pub use id_writes::{Capture, KeptWrite};
 pub use kept_commits::KeptCommits;
 pub use key_id::{Author, KeyId};
-pub use lookup::{KeptWrite, Standing};
+pub use lookup::Standing;
 use object_store::path::Path;
 pub use order::Order;
 use parking_lot::Mutex;

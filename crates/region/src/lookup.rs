@@ -3,20 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_admin::{IdState, WriteKind};
-use cellsync_protocol::v2::{Timestamp, WriteId};
-use cellsync_store::log::Slot;
+use cellsync_admin::IdState;
 use cellsync_store::{Error, Result};
-use futures::TryStreamExt;
 
-use super::acts::{Act, SentRun};
-use super::carried::{Effect, Writer};
-use super::entry::{Entry, Op};
 use super::history::RawRecord;
-use super::live_captures::{Reach, Wanted, adds_in};
+use super::id_writes::{KeptWrite, Unpack};
+use super::live_captures::Reach;
 use super::promote::{capture_ids, drop_beaten};
 use super::retention::overtaken;
-use super::{Head, Order, PublishedIds, Replay, Undone};
+use super::{Head, Order, PublishedIds, Replay};
 
 /// What an id stands for now.
 pub struct Standing {
@@ -25,24 +20,6 @@ pub struct Standing {
     pub content: Option<RawRecord>,
     /// That of a held capture.
     pub order: Option<Order>,
-}
-
-/// A write that the log keeps.
-pub struct KeptWrite {
-    pub kind: WriteKind,
-    pub logged_unix_ms: u64,
-    /// Only a device's add has these.
-    pub capture: Option<(Order, RawRecord)>,
-    pub(super) timestamp: Timestamp,
-    /// Only a device's write has one.
-    pub name: Option<WriteId>,
-    /// False if a restore has logged it behind a write that it came before.
-    is_whole: bool,
-}
-
-pub(super) enum Logged {
-    Write { id: String, write: KeptWrite, can_be_undone: bool },
-    Rollback { to: u64, until: u64 },
 }
 
 impl Replay {
@@ -88,129 +65,26 @@ impl Replay {
         Ok(all)
     }
 
-    /// The kept writes to each of `ids`, each before those that beat it. It leaves out imports, patches
-    /// and what a rollback has undone, and refuses to hold more than `most` in all.
+    /// The kept writes to each of `ids`, each before those that beat it. It leaves out patches and what
+    /// a rollback has undone, and imports unless it has the `published` ids. It refuses to hold more than `most`.
     pub async fn kept_writes(
         &self,
         ids: &[String],
         head: &Head,
         most: usize,
+        published: Option<&Arc<impl PublishedIds>>,
     ) -> Result<BTreeMap<String, Vec<KeptWrite>>> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        let wanted = Arc::new(Wanted::new(&capture_ids(ids), 0, 0));
-        if wanted.ids.is_empty() {
-            return Ok(all);
+        let (ids, slots) = (capture_ids(ids), head.state.deleted_slot..=head.slot);
+        let mut all =
+            self.histories(&ids, slots, Unpack::Records, most).await.map_err(overtaken)?;
+        if let Some(published) = published {
+            ids.into_iter().for_each(|id| _ = all.by_id.entry(id).or_default());
+            all.add_imports(published).await?;
         }
-        let (floor, read) =
-            (self.region.log.floor().await?, |slot| self.logged_in(wanted.clone(), slot));
-        let mut slots = self.search_log(&wanted, head.state.deleted_slot..=head.slot, floor, &read);
-        let (mut undone, mut count) = (Undone::default(), 0);
-        while let Some(logged) = slots.try_next().await.map_err(overtaken)? {
-            for (version, logged) in logged.into_iter().rev() {
-                match logged {
-                    Logged::Write { can_be_undone: true, .. } if undone.has(version) => {}
-                    Logged::Write { id, write, .. } => {
-                        all.entry(id).or_default().push(write);
-                        count += 1;
-                    }
-                    Logged::Rollback { to, until } => {
-                        undone.add_earlier_rollback(version, to, until)
-                    }
-                }
-            }
-            if count > most {
-                let cause =
-                    format!("these ids have more than {most} writes: ask for fewer at once");
-                return Err(Error::Invalid(cause));
-            }
+        for writes in all.by_id.values_mut() {
+            writes.retain(|write| !write.is_undone);
+            writes.sort_by_key(KeptWrite::rank);
         }
-        for writes in all.values_mut() {
-            // Equal timestamps follow the log.
-            writes.reverse();
-            writes.sort_by_key(|write| (write.timestamp, write.is_whole));
-        }
-        Ok(all)
-    }
-
-    /// What a slot does to the `wanted` ids, in order, each with its version.
-    pub(super) async fn logged_in(
-        &self,
-        wanted: Arc<Wanted>,
-        slot: Arc<Slot<Entry>>,
-    ) -> Result<Vec<(u64, Logged)>> {
-        let is_read = |_, op: &Op| wanted.may_be_in(op) || matches!(op, Op::Carried(_));
-        let (acts, replay) = (self.region.acts_by_op(&slot, is_read).await?, self.clone());
-        let find = move || {
-            let (mut version, mut captures) = (slot.entry.version, slot.entry.captures);
-            let mut all = Vec::new();
-            for (op, acts) in slot.entry.ops.iter().zip(acts) {
-                version = op.version_after(version);
-                let (mut passed, timestamps) = (captures, op.timestamps());
-                let by_back_office = |id: String, kind, can_be_undone| {
-                    let (timestamp, logged_unix_ms) = (timestamps.of(&id), slot.unix_ms);
-                    let write = KeptWrite {
-                        kind,
-                        logged_unix_ms,
-                        capture: None,
-                        timestamp,
-                        name: None,
-                        is_whole: true,
-                    };
-                    vec![Logged::Write { id, write, can_be_undone }]
-                };
-                for act in acts {
-                    let logged = match act {
-                        Act::Upload(run) if run.effect != Effect::InFirstMode => {
-                            replay.logged_by(&run, &wanted.ids, slot.unix_ms, &mut passed)?
-                        }
-                        Act::Upsert(record) if wanted.ids.contains(&record.id) => {
-                            by_back_office(record.id, WriteKind::OfficeUpsert, true)
-                        }
-                        Act::Remove(it) if wanted.ids.contains(&it.id) => match it.record {
-                            Some(Writer::BackOffice) => {
-                                by_back_office(it.id, WriteKind::OfficeDelete, true)
-                            }
-                            _ => by_back_office(it.id, WriteKind::Delete, false),
-                        },
-                        Act::Rollback { to, until } => vec![Logged::Rollback { to, until }],
-                        _ => Vec::new(),
-                    };
-                    all.extend(logged.into_iter().map(|it| (version, it)));
-                }
-                captures += adds_in(op);
-            }
-            Ok(all)
-        };
-        self.region.context.host.offload(find).await
-    }
-
-    /// A `run`'s writes to `ids`. It counts the run's captures onto those that the feed has `passed`.
-    fn logged_by(
-        &self,
-        run: &SentRun,
-        ids: &BTreeSet<String>,
-        logged_unix_ms: u64,
-        passed: &mut u64,
-    ) -> Result<Vec<Logged>> {
-        let adds = run.writes.iter().filter(|write| write.is_add && ids.contains(&write.id));
-        let adds = adds.map(|write| write.seq).collect();
-        let mut records = run.captures(&adds, &self.collection)?.into_iter();
-        let (is_whole, mut logged) = (run.effect == Effect::Whole, Vec::new());
-        for sent in &run.writes {
-            if ids.contains(&sent.id) {
-                let (name, timestamp) =
-                    (WriteId { stream: run.stream, seq: sent.seq }, sent.timestamp);
-                let order = Order::of(timestamp, name, *passed, is_whole);
-                let (kind, capture) = match sent.is_add {
-                    true => (WriteKind::Add, records.next().map(|record| (order, record))),
-                    false => (WriteKind::Delete, None),
-                };
-                let name = Some(name);
-                let write = KeptWrite { kind, logged_unix_ms, capture, timestamp, name, is_whole };
-                logged.push(Logged::Write { id: sent.id.clone(), write, can_be_undone: false });
-            }
-            *passed += u64::from(sent.is_add);
-        }
-        Ok(logged)
+        Ok(all.by_id)
     }
 }

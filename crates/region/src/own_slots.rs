@@ -78,7 +78,6 @@ impl Region {
     pub(super) fn take_own_ids(&self, slot: u64) -> Option<Vec<Fingerprint>> {
         let mut ids = self.with_own_slot(slot, |own| own.ids.take())??;
         ids.sort_unstable_by_key(|id| u32::from_be_bytes(id.0));
-        ids.dedup();
         Some(ids)
     }
 

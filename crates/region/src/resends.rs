@@ -20,7 +20,7 @@ use super::carried::Writer;
 use super::entry::Entry;
 use super::frames::first_frame;
 use super::history::{Change, RawRecord};
-use super::live_captures::Wanted;
+use super::id_writes::Wanted;
 use super::retention::overtaken;
 use super::{
     Act, Batch, DeviceWrite, Fingerprint, Frames, Head, Op, PublishedIds, RegionState, Replay,
@@ -227,7 +227,7 @@ impl Replay {
         let deleted = parts.iter().flat_map(|part| &part.deletes).map(|delete| &*delete.key);
         // The empty key names the device even if it deletes nothing.
         let ids = deleted.chain([""]).map(|key| capture_id(device, key)).collect();
-        let mut wanted = Wanted::new(&ids, 0, 0);
+        let mut wanted = Wanted::new(&ids, 0);
         wanted.fingerprints.extend(fingerprints);
         let (wanted, mut head) = (Arc::new(wanted), self.region.seen().await?);
         for _ in 0..ATTEMPTS {

@@ -70,9 +70,9 @@ impl Region {
         if raised > floor {
             self.collect_archives(&head.state).await?;
             self.collect_id_index(raised).await?;
-            self.collect_conflicts(raised).await?;
         }
-        Ok(())
+        // They have ids in clear text, and the collection that raised the floor may have left them.
+        self.collect_conflicts(raised).await
     }
 
     /// Notes that the back office has every capture before `cursor`, so that they may expire.

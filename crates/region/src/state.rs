@@ -332,6 +332,11 @@ impl RegionState {
         self.devices.get(device).map_or(0, |device| device.highest_own_time)
     }
 
+    /// The last slot in which any folder of a device has written.
+    pub fn last_write_slot(&self, device: &str) -> Option<u64> {
+        self.devices.get(device)?.recent.last().map(|(_, stream)| stream.last_slot)
+    }
+
     /// None of a device's own deletes has a higher time.
     pub fn highest_delete_time(&self, device: &str) -> u64 {
         self.devices

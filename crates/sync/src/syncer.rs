@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::{join, select_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::backoff::{Backoff, SharedBackoffs, jitter};
 use crate::batch::{Destination, WriteSet};
@@ -249,10 +249,17 @@ impl<T: Tablet> Syncer<T> {
                 urgent = Goal::of(&unsent);
             }
             if self.has_uploads(&due) {
+                let is_only_check = unsent.is_empty() && !self.surveyed.lock().is_due();
                 let goal = Goal::all(self.sendable(unsent, &urgent).is_empty());
                 match self.upload(&goal, &Budget::default()).await {
                     Ok(Uploaded::Writes) => backoff.reset(),
                     Ok(Uploaded::Nothing) => backoff.note_answer(),
+                    // New writes don't wait out the pause after a check for conflicts.
+                    Err(failure) if is_only_check => {
+                        let pause = backoff.after(&self.host, &failure);
+                        let is_due = self.tablet.upload_is_due().notified();
+                        self.pause(timeout(pause, is_due).map(drop)).await
+                    }
                     Err(failure) => self.pause(sleep(backoff.after(&self.host, &failure))).await,
                 }
                 continue;

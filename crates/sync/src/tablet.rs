@@ -8,8 +8,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cellsync_protocol::v2::{
-    Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent, SeqSet,
-    Standing, StreamStatus, Witness, WriteId,
+    Comparison, Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent,
+    SeqSet, Standing, StreamStatus, Witness, WriteId,
 };
 use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
@@ -72,8 +72,14 @@ pub trait Tablet: Send + Sync + 'static {
         Ok(Default::default())
     }
 
-    /// Takes the answer to a check of some `writes`. With none, the check is put off.
-    fn take_conflicts(&self, _writes: &[WriteId], _conflicts: Option<Vec<Conflict>>) {}
+    /// Takes the answer to a check of some `writes`. With no conflicts at all, the check is put off.
+    fn take_conflicts(
+        &self,
+        _writes: &[WriteId],
+        _conflicts: Option<Vec<Conflict>>,
+        _comparisons: Vec<Comparison>,
+    ) {
+    }
 
     /// The time by a clock that nobody can set, and that goes on while the machine sleeps. Quick.
     fn steady_ms(&self) -> u64 {

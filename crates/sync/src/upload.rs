@@ -59,6 +59,8 @@ pub struct Uploads {
     seatless_rest: Option<Instant>,
     /// Whether the last adds were refused a seat. The next then ask with one write, which wastes little.
     lacks_seat: bool,
+    /// The most that the next check for conflicts may take, going by the last.
+    check_bytes: Option<usize>,
 }
 
 impl Uploads {
@@ -317,16 +319,20 @@ impl<T: Tablet> Syncer<T> {
         if !self.tablet.is_check_due() {
             return Ok(());
         }
+        let bytes = budget.third_up_to(uploads.pace.upload_bytes());
         let (tablet, bytes) =
-            (self.tablet.clone(), budget.third_up_to(uploads.pace.upload_bytes()));
+            (self.tablet.clone(), uploads.check_bytes.unwrap_or(bytes).min(bytes));
         let (writes, check) = self.host.offload(move || tablet.next_check(bytes)).await?;
         // As a survey's reply does, this one shows how far each write region has got.
         let head = UploadHead { check: Some(check), survey: true, ..UploadHead::default() };
-        let (UploadReply { standing, conflicts, .. }, _) =
+        // A slow store may need longer for this many keys than a node or the link waits.
+        uploads.check_bytes = Some(seal(&head).len().min(bytes) / 2);
+        let (UploadReply { standing, conflicts, comparisons, .. }, _) =
             self.ask(uploads, &None, head, budget).await?;
+        uploads.check_bytes = Some(bytes.saturating_mul(2).max(MESSAGE_BYTES as usize));
         if self.hear(&standing) {
             let take = move |tablet: &T| {
-                tablet.take_conflicts(&writes, conflicts);
+                tablet.take_conflicts(&writes, conflicts, comparisons.unwrap_or_default());
                 Ok(())
             };
             self.change_writes(take).await?;

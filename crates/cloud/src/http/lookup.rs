@@ -1,6 +1,7 @@
 //! What has become of some captures.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
@@ -23,6 +24,7 @@ use super::regions::caught_up;
 use super::relay::MAX_SYNC_BYTES;
 use super::sync::reply;
 use super::{Answer, RegionName, Shared};
+use crate::node::Served;
 
 /// Enough for 10,000 of the longest ids, with every letter escaped.
 pub(super) const MAX_LOOKUP_BYTES: usize = 8 << 20;
@@ -68,7 +70,8 @@ pub(super) async fn look_up(
         let records = served.publication.records_among(version, ids);
         found.standings = Box::pin(served.replay.standings(ids, &head, &served, records)).await?;
         if asked.writes {
-            found.writes = Box::pin(served.replay.kept_writes(ids, &head, most_writes)).await?;
+            let writes = served.replay.kept_writes(ids, &head, most_writes, Some(&served));
+            found.writes = Box::pin(writes).await?;
         }
     }
     let encode = move || {
@@ -108,7 +111,8 @@ pub(super) async fn settle_doubts(
     let asked = adds.iter().map(|&(name, _)| name).zip(&ids);
     let adds = match doubt {
         Doubt::IsLogged | Doubt::IsMissing => {
-            let kept = Box::pin(served.replay.kept_writes(&ids, &head, most_writes)).await?;
+            let kept = served.replay.kept_writes(&ids, &head, most_writes, None::<&Arc<Served>>);
+            let kept = Box::pin(kept).await?;
             let (logged, absent): (Vec<_>, Vec<_>) = asked.partition(|&(name, id)| {
                 kept.get(id).into_iter().flatten().any(|write| write.name == Some(name))
             });
@@ -143,8 +147,8 @@ impl Findings {
             None => (None, Payload::default()),
         };
         let listed = |KeptWrite { kind, logged_unix_ms, capture, .. }| {
-            let (order, content) = capture.map(|(order, it)| (order.to_string(), it)).unzip();
-            let (vector, payload) = split(content);
+            let (order, content) = capture.map(|it| (it.order.to_string(), it.record)).unzip();
+            let (vector, payload) = split(content.flatten());
             let time = DateTime::from_timestamp_millis(logged_unix_ms as i64);
             IdWrite { kind, time, order, vector, payload }
         };

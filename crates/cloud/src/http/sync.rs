@@ -118,7 +118,9 @@ pub(super) async fn answer(
         (region, position, head.state.highest_own_time(&access.device))
     });
     let dates = head.iter().map(|head| (head.state.latest_slot_ms, head.state.dated_after_ms));
-    let standing = standing::standing(cloud, access, end.into_iter(), dates)?;
+    let mut standing = standing::standing(cloud, access, end.into_iter(), dates)?;
+    standing.last_write_slot =
+        head.as_ref().and_then(|it| it.state.last_write_slot(&access.device));
     let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
     let next_round_ms =
         holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);

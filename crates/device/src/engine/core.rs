@@ -9,7 +9,8 @@ use cellsync_host::Lock;
 use cellsync_index::ReserveHandle;
 use cellsync_protocol::StreamId;
 use cellsync_protocol::v2::{
-    Conflict, ConflictCheck, Date, Frame, Health, Refusal, Resent, Standing, Witness, WriteId,
+    Comparison, Conflict, ConflictCheck, Date, Frame, Health, Refusal, Resent, Standing, Witness,
+    WriteId,
 };
 use cellsync_sync::{Contact, Findings, LocalError, Progress, Regions, Statuses, Tablet};
 use parking_lot::{Mutex, RwLock};
@@ -147,8 +148,16 @@ impl Tablet for Core {
         Ok(uploads::next_check(self, bytes)?)
     }
 
-    fn take_conflicts(&self, writes: &[WriteId], conflicts: Option<Vec<Conflict>>) {
-        uploads::confirm(self, |it| it.take_conflicts(&self.context.device, writes, conflicts));
+    fn take_conflicts(
+        &self,
+        writes: &[WriteId],
+        conflicts: Option<Vec<Conflict>>,
+        comparisons: Vec<Comparison>,
+    ) {
+        uploads::confirm(self, |table| {
+            table.take_comparisons(&self.context.device, comparisons);
+            table.take_conflicts(&self.context.device, writes, conflicts);
+        });
     }
 
     fn dates_to_ask(&self, findings: Option<&Findings>) -> Vec<Date> {
@@ -178,7 +187,12 @@ impl Tablet for Core {
     }
 
     fn take_standing(&self, standing: &Standing) {
-        self.context.table.lock().take_standing(standing, self.context.read_clocks());
+        let mut table = self.context.table.lock();
+        let was_due = table.is_check_due();
+        table.take_standing(standing, self.context.read_clocks());
+        if !was_due && table.is_check_due() {
+            self.context.upload_is_due.notify_one();
+        }
     }
 
     fn resent(&self, frame: &Frame) -> Option<Resent> {

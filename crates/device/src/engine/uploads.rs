@@ -130,7 +130,8 @@ pub fn next_check(core: &Core, bytes: usize) -> Result<(Vec<WriteId>, ConflictCh
         count += 1;
     }
     writes.truncate(count);
-    let check = core.context.table.lock().check_of(&writes, Vec::from_iter(keys));
+    let check =
+        core.context.table.lock().check_of(&writes, Vec::from_iter(keys), bytes / CHECKED_BYTES);
     Ok((writes, check))
 }
 

@@ -12,15 +12,30 @@ use cellsync_sync::Statuses;
 
 use super::uploads::among;
 use super::writes::only;
-use super::{Slot, Table, WriteState, Writes};
+use super::{LogName, Slot, Table, WriteState, Writes};
 use crate::Conflict;
 
 impl Table {
     /// With no write in doubt, all that follow will beat whatever a `standing` rests on.
     pub(super) fn account_if_idle(&mut self, standing: &Standing) {
-        let is_sent = |(_, log): (_, &Writes)| log.wanted(&(0..u64::MAX)).is_empty();
-        if self.heard.unchecked.is_empty() && self.logs().all(is_sent) {
+        if self.heard.unchecked.is_empty() && self.has_sent_all() {
             standing.witnesses.iter().for_each(|witness| self.account(witness));
+        }
+    }
+
+    pub(super) fn has_sent_all(&self) -> bool {
+        self.logs().all(|(_, log)| log.wanted(&(0..u64::MAX)).is_empty())
+    }
+
+    /// With no write in doubt, all that follow are made in sight of the version that `region` has.
+    pub(super) fn note_version_if_idle(&mut self, region: &str) {
+        let version = self.homes.get(region).map_or(0, |home| home.facts.receipts_through);
+        if self.heard.known_versions.get(region).copied().unwrap_or(0) != version
+            && self.is_write_region(region)
+            && self.heard.unchecked.is_empty()
+            && self.has_sent_all()
+        {
+            self.heard.edit_lazily().known_versions.insert(region.into(), version);
         }
     }
 
@@ -28,6 +43,7 @@ impl Table {
         if self.heard.history == Some(*history) && self.accounted(region) < position.slot {
             self.heard.edit_lazily().accounted.insert(region.clone(), position.slot);
         }
+        self.note_version_if_idle(region);
     }
 
     fn accounted(&self, region: &str) -> u64 {
@@ -49,24 +65,33 @@ impl Table {
         for (numbers, stream) in self.logs().flat_map(|(_, log)| log.streams.iter()) {
             lasts.entry(stream.id).and_modify(|it| *it = (stream.seqs(numbers).end - 1).max(*it));
         }
+        let is_overtaken = statuses.iter().any(|(id, it)| it.logged.last() > Some(lasts[id]));
+        for (witness, &slot) in standing.witnesses.iter().zip(slots.unwrap_or_default()) {
+            self.note_upload(witness, if is_overtaken { witness.position.slot } else { slot });
+        }
         let has_unheard = self.logs().any(|(_, log)| {
             let slots = log.unconfirmed.iter().flat_map(|it| log.within(it.clone()));
-            let mut old = slots.take_while(|it| log.time_of(it) <= self.heard.time_floor);
+            let mut old = slots.take_while(|it| self.precedes_floor(log, it));
             old.any(|it| self.is_unheard(log, it))
         });
-        if !is_quiet
-            || has_unheard
-            || statuses.iter().any(|(id, it)| it.logged.last() > Some(lasts[id]))
-        {
+        if !is_quiet || has_unheard || is_overtaken {
             self.doubt(statuses);
         } else if self.heard.unchecked.is_empty() {
             standing.witnesses.iter().for_each(|witness| self.account(witness));
         }
     }
 
-    /// Whether a write loses to the back office's since a lossy restore, though it may be no resend.
+    /// Whether a write was made before the folder heard of the last lossy restore.
+    fn precedes_floor(&self, log: &Writes, slot: &Slot) -> bool {
+        log.time_of(slot) <= self.heard.time_floor
+            || Some(slot.time) <= self.heard.last_before_floor
+    }
+
+    /// Whether that is so of one that no history has confirmed. Nobody can tell whether it is a resend,
+    /// which the back office's writes since should beat.
     fn is_unheard(&self, log: &Writes, slot: &Slot) -> bool {
-        (1..=self.heard.time_floor).contains(&log.time_of(slot))
+        self.precedes_floor(log, slot)
+            && log.time_of(slot) > 0
             && Some(slot.time) > self.heard.last_lost
     }
 
@@ -91,7 +116,7 @@ impl Table {
     }
 
     pub fn is_check_due(&self) -> bool {
-        !self.is_check_put_off && !self.heard.unchecked.is_empty()
+        !self.is_check_put_off && (!self.heard.unchecked.is_empty() || !self.uncompared.is_empty())
     }
 
     /// As many of the unchecked writes as one check can take.
@@ -102,8 +127,8 @@ impl Table {
         all.take(MAX_UPLOAD_STREAMS).collect()
     }
 
-    /// A check of some `writes`, which have these `keys`.
-    pub fn check_of(&self, writes: &[WriteId], keys: Vec<String>) -> ConflictCheck {
+    /// A check of some `writes`, which have these `keys`. It has room to name about `streams` streams.
+    pub fn check_of(&self, writes: &[WriteId], keys: Vec<String>, streams: usize) -> ConflictCheck {
         let (mut hashes, mut homes) = (BTreeSet::new(), BTreeSet::new());
         let mut unheard = Vec::new();
         for (log, writes, slots) in writes.iter().filter_map(|&write| self.run_from(write)) {
@@ -124,9 +149,16 @@ impl Table {
         let regions = self.heard.write_regions.iter();
         let regions =
             regions.filter(|&it| homes.contains(&None) || homes.contains(&Some(it.clone())));
-        let accounted = regions.map(|region| (region.clone(), self.accounted(region)));
+        let regions = Vec::from_iter(regions.take(MAX_UPLOAD_STREAMS));
+        let known =
+            |&region: &&String| Some((region.clone(), *self.heard.known_versions.get(region)?));
+        let compared = BTreeSet::from_iter(self.uncompared.iter().chain(regions.iter().copied()));
+        let compared = compared.into_iter().map(|it| (it.clone(), self.compared(it)));
         ConflictCheck {
-            accounted: accounted.take(MAX_UPLOAD_STREAMS).collect(),
+            accounted: regions.iter().map(|&it| (it.clone(), self.accounted(it))).collect(),
+            known_versions: regions.iter().filter_map(known).collect(),
+            compared: compared.take(MAX_UPLOAD_STREAMS).collect(),
+            streams: self.newest_streams(streams),
             keys,
             unheard,
             own: own.into_iter().rev().take(MAX_UPLOAD_STREAMS).map(|(_, write)| write).collect(),
@@ -142,23 +174,7 @@ impl Table {
     ) {
         self.is_check_put_off = found.is_none();
         let Some(found) = found else { return };
-        for v2::Conflict { write, key, region, has_lost } in found {
-            let Some((log, _, [slot, ..])) = self.run_from(write) else { continue };
-            if !self.is_last_of_its_key(slot) {
-                continue;
-            }
-            let (log, number) = (log.map(|&it| it.to_owned()), slot.number);
-            let writes = self.log_mut(log.map(String::as_str));
-            // A delete may win in one region, and lose in another.
-            if writes.notes.conflicts.get(&number).is_none_or(|it| !it.has_lost) {
-                let conflict = Conflict { id: capture_id(device, &key), region, has_lost };
-                writes.notes.conflicts.insert(number, conflict);
-                writes.unsaved.insert(only(number));
-            }
-            if has_lost {
-                self.count_loser(log.map(String::as_str), number);
-            }
-        }
+        found.into_iter().for_each(|conflict| self.note_conflict(device, conflict));
         let mut checked = BTreeMap::<_, SeqSet>::new();
         writes.iter().for_each(|it| checked.entry(it.stream).or_default().insert(only(it.seq)));
         self.heard.edit().unchecked.retain(|stream, seqs| {
@@ -167,6 +183,27 @@ impl Table {
             }
             seqs.last().is_some()
         });
+    }
+
+    pub(super) fn note_conflict(&mut self, device: &str, conflict: v2::Conflict) {
+        let v2::Conflict { write, key, region, has_lost } = conflict;
+        let Some((log, number)) = self.last_of_its_key(write) else { return };
+        let writes = self.log_mut(log.map(String::as_str));
+        // A delete may win in one region, and lose in another.
+        if writes.notes.conflicts.get(&number).is_none_or(|it| !it.has_lost) {
+            let conflict = Conflict { id: capture_id(device, &key), region, has_lost };
+            writes.notes.conflicts.insert(number, conflict);
+            writes.unsaved.insert(only(number));
+        }
+        if has_lost {
+            self.count_loser(log.map(String::as_str), number);
+        }
+    }
+
+    /// The log and the number of a write, if the folder has it and no later one to its key.
+    pub(super) fn last_of_its_key(&self, write: WriteId) -> Option<(LogName, u64)> {
+        let (log, _, slots) = self.run_from(write)?;
+        self.is_last_of_its_key(&slots[0]).then(|| (log.map(|&it| it.to_owned()), slots[0].number))
     }
 
     /// The conflicts that the device hasn't settled by writing again.

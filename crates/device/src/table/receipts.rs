@@ -151,6 +151,11 @@ impl Home {
             };
             verdicts.insert(at, verdict);
         }
+        for (&at, verdict) in verdicts.iter_mut().filter(|(_, it)| **it == Live) {
+            if adds.notes.overwritten.contains(&adds.slots[at].number) {
+                *verdict = EndedByCloud;
+            }
+        }
         verdicts
     }
 }
@@ -281,6 +286,7 @@ impl Table {
             (facts.receipts_through, facts.reread) = (0, facts.reread.filter(|_| still_doubts));
         }
         facts.receipts_through = facts.receipts_through.max(staged.through);
+        self.note_version_if_idle(region);
     }
 }
 

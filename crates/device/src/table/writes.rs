@@ -117,6 +117,9 @@ pub struct Notes {
     pub lifted: BTreeMap<u64, u64>,
     #[cbor(n(5), default)]
     pub conflicts: BTreeMap<u64, Conflict>,
+    /// The held adds that another folder's have overwritten, which no receipt says.
+    #[cbor(n(6), default)]
+    pub overwritten: BTreeSet<u64>,
 }
 
 impl Notes {
@@ -130,6 +133,7 @@ impl Notes {
             refusals: part(&self.refusals, &numbers),
             conflicts: part(&self.conflicts, &numbers),
             lifted: part(&self.lifted, &numbers),
+            overwritten: self.overwritten.range(numbers.clone()).copied().collect(),
             overruled: self.overruled.range(numbers).copied().collect(),
         }
     }
@@ -140,6 +144,7 @@ impl Notes {
         self.refusals.extend(other.refusals);
         self.overruled.extend(other.overruled);
         self.lifted.extend(other.lifted);
+        self.overwritten.extend(other.overwritten);
         self.conflicts.extend(other.conflicts);
     }
 }
@@ -368,6 +373,7 @@ impl Writes {
         self.pending.remove(numbers.clone());
         self.notes.failures.extract_if(numbers.clone(), |_, _| true).for_each(drop);
         self.notes.conflicts.extract_if(numbers.clone(), |_, _| true).for_each(drop);
+        self.notes.overwritten.extract_if(numbers.clone(), |_| true).for_each(drop);
         self.notes.refusals.extract_if(numbers, |_, _| true).for_each(drop);
     }
 

@@ -21,7 +21,7 @@ use minicbor::{Decode, Encode};
 
 use crate::envelope::{UNPARSED, body_of, seal_body};
 use crate::{Kind, WireError};
-pub use conflicts::{Conflict, ConflictCheck};
+pub use conflicts::{Compared, Comparison, Conflict, ConflictCheck, Overruled};
 pub use doubts::{Doubt, Doubts, DoubtsReply, MAX_DOUBTS};
 pub use poll::{Download, Health, Poll, PollReply, ROUND_INTERVAL};
 pub use receipts::{IdCheck, Receipt, ReceiptPage, Receipts, VectorHash};

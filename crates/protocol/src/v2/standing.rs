@@ -89,6 +89,9 @@ pub struct Standing {
     /// Release 0.4.0 names none, and its replies bound no slot.
     #[n(10)]
     pub dated_after_ms: Option<u64>,
+    /// In the reply to a poll, the last slot in which any folder of the device has written there.
+    #[n(11)]
+    pub last_write_slot: Option<u64>,
 }
 
 impl Standing {

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::write::list;
 use super::{
-    Conflict, ConflictCheck, Message, SeqSet, Standing, Timestamp, Witness, Write, WriteId,
+    Comparison, Conflict, ConflictCheck, Message, SeqSet, Standing, Timestamp, Witness, Write,
+    WriteId,
 };
 use crate::envelope::{UNPARSED, body_of};
 use crate::{Collection, Kind, PackedVectors, StreamId, WireError};
@@ -251,10 +252,13 @@ pub struct UploadReply {
     /// the streams that were asked about, as far as the device's go. Release 0.4.0 doesn't say.
     #[n(8)]
     pub others_slots: Option<Vec<u64>>,
-    /// The answer to [`UploadHead::check`], which the back office can list by then. There is none if
-    /// the device should ask again later.
+    /// The answer to [`UploadHead::check`], which the back office can list by then. A node of an
+    /// earlier release may give none, and the device then asks again later.
     #[n(9)]
     pub conflicts: Option<Vec<Conflict>>,
+    /// The answer to [`ConflictCheck::compared`].
+    #[n(10)]
+    pub comparisons: Option<Vec<Comparison>>,
 }
 
 /// What the cloud knows of a name's past that helps to date its opens.

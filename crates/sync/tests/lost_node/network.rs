@@ -226,6 +226,7 @@ impl Network {
             is_floor_used: None,
             clues: None,
             others_slots: None,
+            comparisons: None,
             conflicts: None,
         });
         Deferred { status: 200, headers, body }

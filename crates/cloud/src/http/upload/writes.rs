@@ -204,9 +204,12 @@ async fn log_in_regions(
     let overruled = OptionFuture::from(overruled).await.unwrap_or_default();
     let status = |(at, question)| stream_status(question, at, access, &reports, &overruled);
     let others_slots = standing.witnesses.iter().map(|it| reports[&*it.region].others_slot);
+    let (conflicts, comparisons) =
+        conflicts::find(chunk.cloud, access, head.check.as_ref()).await?.unzip();
     Ok(UploadReply {
         others_slots: head.asks_others.and_then(|_| others_slots.collect()),
-        conflicts: conflicts::find(chunk.cloud, access, head.check.as_ref()).await?,
+        conflicts,
+        comparisons,
         nonce: head.nonce,
         standing,
         streams: head.questions.iter().enumerate().map(status).collect(),

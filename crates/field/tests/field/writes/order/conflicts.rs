@@ -3,8 +3,9 @@
 use cellsync_protocol::v2::{UploadHead, open};
 use serde_json::Value;
 
+use super::dates::correct;
 use super::*;
-use crate::link::carries_writes;
+use crate::link::{carries_writes, no_seat};
 
 /// The ids that the back office is shown.
 pub async fn listed(site: &Site, region: &str) -> Vec<String> {
@@ -176,4 +177,170 @@ async fn a_lone_folder_asks_for_no_check() {
         }
         tablet = tablet.restart(|_, _| {});
     }
+}
+
+/// A tablet that has sent `t/100`, and a spare that has synced since without getting that capture.
+async fn first_and_synced_spare(site: &Site) -> (Tablet, Tablet) {
+    let first = site.tablet().await;
+    first.add([100]);
+    first.sync().await;
+    advance(MINUTE).await;
+    let spare = new_image(&first);
+    spare.sync().await;
+    (first, spare)
+}
+
+/// Syncs a tablet whose link ends for good with its first upload.
+async fn sync_until_its_writes_arrive(tablet: &Tablet) {
+    let mut has_sent = false;
+    tablet.link.intercept(move |request| {
+        let is_cut = has_sent;
+        has_sent |= carries_writes(request);
+        if is_cut { Delivery::RequestCut(0) } else { Delivery::Passes }
+    });
+    tablet.try_sync(MINUTE).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_that_has_synced_is_told_of_its_conflict_and_the_first_folder_of_its_loss() {
+    let mut site = Site::new("hold").await;
+    let (first, spare) = first_and_synced_spare(&site).await;
+    // It goes on comparing, however many of its adds have met nothing.
+    spare.add([101]);
+    spare.sync().await;
+    let spare = spare.restart(|_, _| {});
+    spare.try_add("100", 200).unwrap();
+    assert_eq!(spare.sync().await.overruled_writes, 0);
+    assert_eq!(shown(&spare), [("t/100".into(), false)]);
+    assert_eq!(listed(&site, "r").await, ["t/100"]);
+
+    assert_eq!((first.sync().await.overruled_writes, own(&first)), (1, set([])));
+    let lost = site.store.clone();
+    site.go_back_to(lost.fork()).await;
+    site.restore_after(lost).await;
+    let first = first.restart(|_, _| {});
+    assert_eq!((first.sync().await.overruled_writes, own(&first)), (1, set([])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_held_capture_that_arrives_second_and_loses_leaves_its_tablet() {
+    let site = Site::new("hold").await;
+    let (lost, spare) = lost_and_spare(&site).await;
+    lost.sync().await;
+    spare.sync().await;
+    assert_eq!((own(&lost), own(&spare)), (set([99, 101]), set([200])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overwritten_capture_leaves_a_tablet_that_only_syncs_in_the_background() {
+    let site = Site::new("hold").await;
+    let (first, spare) = first_and_synced_spare(&site).await;
+    first.run_in_background();
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    tokio::time::sleep(30 * MINUTE).await;
+    assert_eq!((first.engine.status().overruled_writes, own(&first)), (1, set([])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_adds_are_listed_though_neither_folder_ever_asks() {
+    for (mode, is_winner) in [("share", false), ("share", true), ("hold", false), ("hold", true)] {
+        let mut site = Site::new(mode).await;
+        let second = site.tablet().await;
+        second.add((!is_winner).then_some(100));
+        advance(MINUTE).await;
+        let first = new_image(&second);
+        first.try_add("100", 200).unwrap();
+        first.sync().await;
+        // The two lie in different segments of the index, and a list has passed the first.
+        for number in 1000..1040 {
+            site.insert("r", [number]).await;
+        }
+        assert!(listed(&site, "r").await.is_empty());
+        advance(MINUTE).await;
+        second.add(is_winner.then_some(100));
+        sync_until_its_writes_arrive(&second).await;
+        for number in 1040..1080 {
+            site.insert("r", [number]).await;
+        }
+        assert_eq!(listed(&site, "r").await, ["t/100"], "{mode}, {is_winner}");
+        site.restart_node().await;
+        assert_eq!(listed(&site, "r").await, ["t/100"], "{mode}, {is_winner}");
+        site.delete(&["t/100"]).await;
+        assert!(listed(&site, "r").await.is_empty(), "{mode}, {is_winner}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_promotion_settles_no_conflict_and_a_rollback_opens_one_again() {
+    let site = Site::new("hold").await;
+    let (_first, spare) = first_and_synced_spare(&site).await;
+    spare.try_add("100", 200).unwrap();
+    spare.sync().await;
+    let found = site.call("POST", "regions/r/captures/lookup", json!({"ids": ["t/100"]})).await;
+    let named = json!({"captures": [{"id": "t/100", "order": found["ids"][0]["order"]}]});
+    let promoted = site.call("POST", "regions/r/promote", named).await;
+    assert_eq!(promoted["promoted"], json!(["t/100"]));
+    assert_eq!(listed(&site, "r").await, ["t/100"]);
+    site.delete(&["t/100"]).await;
+    assert!(listed(&site, "r").await.is_empty());
+    site.call("POST", "regions/r/rollback", json!({"version": promoted["version"]})).await;
+    assert_eq!(listed(&site, "r").await, ["t/100"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_folders_corrections_in_several_opens_are_no_conflict() {
+    for mode in ["share", "hold"] {
+        let site = Site::new(mode).await;
+        let mut tablet = site.tablet().await;
+        tablet.add([100]);
+        for number in 200..210 {
+            if number % 3 == 0 {
+                tablet.sync().await;
+            }
+            tablet = tablet.restart(|_, _| {});
+            correct(&tablet, "100", number);
+        }
+        tablet.sync().await;
+        assert_eq!((shown(&tablet), listed(&site, "r").await), (vec![], vec![]), "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_that_keeps_failing_fails_the_sync_and_holds_up_no_new_write() {
+    let site = Site::new("hold").await;
+    let (lost, _spare) = lost_and_spare(&site).await;
+    lost.link.intercept(|request| {
+        match open::<UploadHead>(request.body()).is_ok_and(|head| head.check.is_some()) {
+            true => no_seat(),
+            false => Delivery::Passes,
+        }
+    });
+    lost.try_sync(MINUTE).await.unwrap_err();
+    lost.run_in_background();
+    tokio::time::sleep(120 * MINUTE).await;
+    lost.engine.delete(&["t/101"]).unwrap();
+    tokio::time::sleep(15 * SECOND).await;
+    assert_eq!(lost.engine.status().pending, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_from_before_a_lossy_restore_is_listed_though_it_beats_the_back_offices() {
+    let mut site = Site::new("share").await;
+    let tablet = site.tablet().await;
+    tablet.add([100, 101]);
+    tablet.sync().await;
+    let backup = site.store.fork();
+    correct(&tablet, "100", 200);
+    advance(MINUTE).await;
+    site.go_back_to(backup).await;
+    site.call("POST", "restore", json!({"accept_loss": true})).await;
+    site.delete(&["t/100", "t/101"]).await;
+    tablet.sync().await;
+    // What it writes once it has heard of the restore is no resend.
+    tablet.try_add("101", 201).unwrap();
+    tablet.sync().await;
+    assert_eq!(own(&tablet), set([200, 201]));
+    assert_eq!(shown(&tablet), [("t/100".into(), false)]);
+    assert_eq!(listed(&site, "r").await, ["t/100"]);
 }

@@ -41,7 +41,7 @@ pub fn reopen(
     Tablet { disk, link, options, engine }
 }
 
-fn correct(tablet: &Tablet, key: &str, number: u64) {
+pub(super) fn correct(tablet: &Tablet, key: &str, number: u64) {
     tablet.engine.delete(&[format!("t/{key}")]).unwrap();
     tablet.try_add(key, number).unwrap();
 }

@@ -268,3 +268,19 @@ fn a_reader_of_pages_that_are_not_in_memory_is_told_to_fetch_them() {
         assert!(bytes == content);
     });
 }
+
+#[test]
+fn another_process_has_the_same_name_for_the_boot() {
+    if let Some(dir) = folder_of_child() {
+        let (name, _) = cellsync_host::Host::real().clock.boot().expect("the boot has no name");
+        return std::fs::write(dir.join("boot"), name).unwrap();
+    }
+    let [first, second] = [(); 2].map(|()| {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(child(dir.path()).status().unwrap().success());
+        std::fs::read_to_string(dir.path().join("boot")).unwrap()
+    });
+    assert_eq!(first, second);
+    // Wine lets a program read Linux's name, which Windows doesn't have.
+    assert_ne!(Some(first), std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
+}

@@ -46,6 +46,25 @@ pub fn uptime() -> Option<Duration> {
     rustix::time::clock_gettime(clock).try_into().ok()
 }
 
+#[cfg(not(target_vendor = "apple"))]
+pub fn boot_name() -> Option<String> {
+    // A file that is masked reads as empty.
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+/// `kern.boottime` won't do, as it moves when the calendar is set. A sandbox may refuse this too.
+#[cfg(target_vendor = "apple")]
+#[allow(unsafe_code)]
+pub fn boot_name() -> Option<String> {
+    let (key, mut name) = (c"kern.bootsessionuuid", [0u8; 64]);
+    let (mut len, none) = (name.len(), std::ptr::null_mut());
+    // SAFETY: the call writes at most `len` bytes to `name`, and sets no value.
+    let code =
+        unsafe { libc::sysctlbyname(key.as_ptr(), name.as_mut_ptr().cast(), &mut len, none, 0) };
+    let name = std::ffi::CStr::from_bytes_until_nul(&name).ok().filter(|_| code == 0)?;
+    Some(name.to_string_lossy().into_owned())
+}
+
 /// How many files and sockets the process may have open, if the system limits that.
 pub fn open_file_limit() -> Option<u64> {
     rustix::process::getrlimit(rustix::process::Resource::Nofile).current

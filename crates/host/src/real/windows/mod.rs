@@ -4,6 +4,7 @@
 
 pub mod hints;
 
+mod boot;
 mod files;
 mod lock;
 mod mapping;
@@ -20,6 +21,7 @@ use windows_sys::Win32::Foundation as code;
 use windows_sys::Win32::System::SystemInformation::GetTickCount64;
 use windows_sys::core::BOOL;
 
+pub use boot::boot_name;
 pub use files::{FileExt, allocate, free_bytes, is_removed, open, set_size, sync, sync_dir};
 pub use hints::{page_out as unmap_pages, read_ahead, watch_reads};
 pub use lock::FolderLock;

@@ -295,6 +295,9 @@ impl RegionState {
             device.backlog.get_or_insert_with(|| Backlog::after(time)).expect(add);
         }
         for run in &upload.runs {
+            if run.adds() == 0 && !upload.is_of_format_1() && device.backlog.is_none() {
+                device.backlog = Some(Backlog::after(device.highest_time()));
+            }
             let stream = device.touch(run.stream, slot);
             if upload.is_of_format_1() {
                 self.fences.note_run(&upload.device, run.stream, stream.mark(), run.first);
@@ -388,6 +391,9 @@ impl State for RegionState {
         self.dated_after_ms = self.dated_after_ms.or(store_ms);
         let logged_ms = unix_ms.max(store_ms.unwrap_or(0));
         for upload in entry.ops.iter().filter_map(Op::upload) {
+            if let Some(backlog) = self.backlog_mut(&upload.device) {
+                backlog.age(store_ms.unwrap_or(unix_ms));
+            }
             let time = self.highest_own_time(&upload.device);
             if time / TIME_UNITS_PER_MS > logged_ms.saturating_add(LEAST_LEAD_MS) {
                 let lead = &mut self.device_mut(&upload.device).lead;

@@ -2,6 +2,7 @@
 //!
 //! The back office's write takes its device's highest time. While older adds are on their way, that
 //! would beat captures which the cloud has never seen. So the times above them count only for their own ids.
+//! Any delete may be ahead of adds that its device had no room to announce, until a later add arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +16,10 @@ use crate::entry::Run;
 
 /// The most ids with a time of their own, which keeps a backlog to about a megabyte of a checkpoint.
 const MAX_IDS_AHEAD: usize = 1 << 16;
+/// A former region gets no more adds, so deletes that no announced add follows stay ahead only this long.
+const AHEAD_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 
-/// What a region keeps of a device while it awaits adds that the device has announced.
+/// What a region keeps of a device while older adds may follow its deletes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Backlog {
     /// The last announced add of each stream, until it is logged.
@@ -28,6 +31,9 @@ pub struct Backlog {
     /// Of those ids. Only release 0.4.0 reads them, and without them its deletions beat the backlog.
     #[serde(default)]
     fingerprints: BTreeSet<Fingerprint>,
+    /// A time of the store, and the highest time that was ahead then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    oldest: Option<(u64, u64)>,
 }
 
 impl Backlog {
@@ -50,7 +56,16 @@ impl Backlog {
     }
 
     pub(super) fn is_over(&self) -> bool {
-        self.awaited.is_empty()
+        self.awaited.is_empty() && self.ahead.is_empty()
+    }
+
+    /// Has the ids that have been ahead for long count for all, as of this time of the store.
+    pub(super) fn age(&mut self, now_ms: u64) {
+        let is_due = |it: &mut (u64, u64)| it.0.saturating_add(AHEAD_FOR_MS) <= now_ms;
+        if let Some((_, time)) = self.oldest.take_if(is_due).filter(|_| self.awaited.is_empty()) {
+            self.raise(time);
+        }
+        self.oldest = self.oldest.or_else(|| Some((now_ms, *self.ahead.values().max()?)));
     }
 
     /// Takes in a write that may be to any id.
@@ -83,5 +98,30 @@ impl Backlog {
 
     pub fn time_ahead(&self, id: &str) -> Option<u64> {
         self.ahead.get(&Key::of(id).0).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cellsync_protocol::StreamId;
+
+    use super::*;
+
+    #[test]
+    fn a_delete_stays_ahead_for_a_week_or_for_as_long_as_an_add_is_awaited() {
+        let mut backlog = Backlog::after(10);
+        for (id, time, now_ms) in [("t/a", 20, 0), ("t/b", 30, AHEAD_FOR_MS - 1)] {
+            backlog.note(id, time);
+            backlog.age(now_ms);
+        }
+        assert_eq!((backlog.time(), backlog.time_ahead("t/a")), (10, Some(20)));
+        backlog.age(AHEAD_FOR_MS);
+        assert_eq!((backlog.time(), backlog.time_ahead("t/b")), (20, Some(30)));
+
+        let mut awaiting = backlog.clone();
+        awaiting.expect(WriteId { stream: StreamId([1; 12]), seq: 1 });
+        [&mut backlog, &mut awaiting].into_iter().for_each(|it| it.age(2 * AHEAD_FOR_MS));
+        assert_eq!((backlog.time(), backlog.is_over()), (30, true));
+        assert_eq!((awaiting.time(), awaiting.is_over()), (20, false));
     }
 }

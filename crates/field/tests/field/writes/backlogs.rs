@@ -96,9 +96,7 @@ async fn an_admin_delete_loses_to_an_unsent_capture_though_ten_opens_came_before
     admin_delete_after_a_move(10).await;
 }
 
-/// See journal/bugs/open-new-region-awaits-no-add.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the admin delete has ended an unsent capture")]
 async fn an_admin_delete_loses_to_an_unsent_capture_though_130_opens_came_before_a_move() {
     admin_delete_after_a_move(130).await;
 }

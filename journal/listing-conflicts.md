@@ -9,6 +9,8 @@ The order of writes stays as it is, and `dating.rs` takes no further case. Every
 
 ## The design
 
+There are two halves. The log itself shows two adds that clash, as [a later note](clashing-adds.md) tells. The rest needs the folder's word, since content can't tell a blind delete from a knowing one.
+
 A tablet's clock passes every time that it hears of. So a write surely follows all that its name had in a region's log at the folder's last contact. Only a write of another folder that was logged after that contact, and before this one, can have been ordered by calendars.
 
 1. A region notes the last slot of each recent stream. Each reply to an upload gives the last slot of any stream that the upload didn't ask about.
@@ -17,9 +19,11 @@ A tablet's clock passes every time that it hears of. So a write surely follows a
 4. Once nothing is left to send, the tablet asks about their keys, with its accounted slots and its own streams. The node searches the log by the index of ids. It stores each conflict under the slot of the second write, and only then answers.
 5. The tablet saves the answer and forgets those unchecked writes, in one save. Any step may be repeated.
 
-After a lossy restore, the back office's writes beat what is sent again, which is no conflict. But a write that no lost history had confirmed [may be no resend](bugs/open-earlier-opens-corrections-lose.md). It is always checked, and listed if it loses.
+A check that fails gets 503, so the sync doesn't end. The next one has half as many keys.
 
-A conflict is settled by any write with a higher timestamp, which the listing looks up. Its object goes when its slot is collected.
+After a lossy restore, the back office's writes beat what is sent again, which is no conflict. But a write that no lost history had confirmed [may be no resend](bugs/open-earlier-opens-corrections-lose.md). It is always checked, and listed if it meets the back office's, whichever wins.
+
+A conflict is settled by a higher write, or by an equal one in a later slot, which the listing looks up. Its object goes when its slot is collected.
 
 This removed the resending of writes for a verdict, and the tablet's guesses from the highest time. The cloud's `upload/overruled.rs` stays for tablets of 0.4.0. Receipts still count losers too, which covers the back office's writes after a restore.
 
@@ -42,11 +46,9 @@ A restored folder with 1,000 unsent captures, which its original had sent, sends
 
 ## Limits
 
-- Nothing is listed until the second folder has asked. One that is cut off for good just after its upload never does, nor does a tablet of 0.4.0.
-- Only the second folder's app is told. The first one's learns of a shared winner as of any record.
+- A blind delete is listed only once its folder has asked. One that is cut off for good just after its upload never does, nor does a tablet of 0.4.0. The same holds for an add that has a delete between itself and the other folder's.
 - A write that has left the log is not found. If it wins, the loser is still counted.
-- Nothing notices that the store has lost a conflict's object, and 0.4.0's `backup` leaves them out.
-- Two folders that add the same content under one key are listed too. Two that write it in different regions are not.
+- A check also lists two folders that add the same content under one key. Two that write it in different regions are not listed.
 - A capture that can no longer be read from the tablet's disk is not checked.
-- A reply has witnesses of eight former regions at most. Another folder's writes to only an older one go unnoticed.
-- The accounted slot stays while any write is unsent, so a knowing correction that is made meanwhile is listed too. After a restore the slot is 0, with the same effect on resent writes.
+- A reply has witnesses of eight former regions at most. Another folder's delete in only an older one goes unnoticed.
+- The accounted slot stays while any write is unsent, so a knowing correction that is made meanwhile is listed too. After a restore that slot is 0, and the folder's last version stands in for it. That misses the writes which the restore has carried over under new versions.

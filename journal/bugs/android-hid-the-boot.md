@@ -10,4 +10,4 @@
 
 **Test.** `tests/faults/tablet/android_hides_the_boots_clock.py`. Nothing ran on Android itself.
 
-**Cost.** None. Apple's systems and Windows still name no boot, so there each earlier open is dated by its calendar.
+**Cost.** None.

@@ -344,3 +344,21 @@ async fn a_write_from_before_a_lossy_restore_is_listed_though_it_beats_the_back_
     assert_eq!(shown(&tablet), [("t/100".into(), false)]);
     assert_eq!(listed(&site, "r").await, ["t/100"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_removes_the_conflicts_that_an_earlier_one_has_left() {
+    let site = Site::new("share").await;
+    let (lost, _spare) = lost_and_spare(&site).await;
+    lost.sync().await;
+    let stored = async || {
+        let folder = "regions/r/conflicts".into();
+        site.store.list_with_delimiter(Some(&folder)).await.unwrap().objects
+    };
+    let path = stored().await.remove(0).location;
+    let bytes = site.store.get(&path).await.unwrap().bytes().await.unwrap();
+    site.keep_up_for(100 * DAY).await;
+    assert!(stored().await.is_empty());
+    site.store.put(&path, bytes.into()).await.unwrap();
+    site.keep_up_for(2 * DAY).await;
+    assert!(stored().await.is_empty());
+}

@@ -49,7 +49,9 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
         let (mut versions, mut cursors) = (BTreeMap::new(), BTreeMap::new());
         for time in times {
             let key = random.random_range(0..ids.len());
-            let (name, state, clouds) = (format!("t/{key}"), &mut ids[key], 2 * highest + 1);
+            let (name, state) = (format!("t/{key}"), &mut ids[key]);
+            // Until an add has passed it, a delete's time counts only for its own id.
+            let clouds = state.own_tombstone.max(2 * highest) + 1;
             match if highest == 0 { 0 } else { random.random_range(0..20) } {
                 0..8 => {
                     device.upload(&node, &[home((1, time), &[add(&key.to_string(), time)])]).await;
@@ -64,8 +66,7 @@ async fn a_promotion_takes_the_highest_held_add_if_that_beats_the_record_and_eve
                     device
                         .upload(&node, &[everywhere((2, time), &[delete(&key.to_string(), time)])])
                         .await;
-                    (state.own_tombstone, highest) =
-                        (state.own_tombstone.max(2 * time), highest.max(time));
+                    state.own_tombstone = state.own_tombstone.max(2 * time);
                 }
                 10 => {
                     node.ok("POST /v1/regions/north/changes", json!({"delete": [name]})).await;

@@ -95,7 +95,9 @@ async fn a_snapshot_and_a_lost_store_that_took_any_writes_in_any_order_end_with_
             device.upload(&node, &frame(write)).await;
             if random.random_bool(0.1) {
                 node.ok(CHANGE, json!({"delete": [format!("t/{}", write.key)]})).await;
-                let highest = writes[..=at].iter().map(|write| write.time).max().unwrap();
+                // Until an add has passed it, a delete's time counts only for its own id.
+                let counts = |it: &&Write| it.payload.is_some() || it.key == write.key;
+                let highest = writes[..=at].iter().filter(counts).map(|it| it.time).max().unwrap();
                 note(&write.key, (2 * highest + 1, None));
             }
         }

@@ -233,7 +233,10 @@ impl Replay {
                 Err(error) => return Err(error),
             }
             let segment = self.merge_parts(span, floor).await?;
-            store.put_value(&path, &segment).await?;
+            // It is only a cache, and a store that only reads must still be searched.
+            if let Err(error) = store.put_value(&path, &segment).await {
+                tracing::warn!(%error, "a segment of the index of ids can't be stored");
+            }
             Ok(segment)
         };
         load_or_build.boxed()

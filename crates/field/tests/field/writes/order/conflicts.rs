@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use super::dates::correct;
 use super::*;
-use crate::link::{carries_writes, no_seat};
+use crate::link::{carries_writes, reply};
 
 /// The ids that the back office is shown.
 pub async fn listed(site: &Site, region: &str) -> Vec<String> {
@@ -308,11 +308,13 @@ async fn a_lone_folders_corrections_in_several_opens_are_no_conflict() {
 
 #[tokio::test(start_paused = true)]
 async fn a_check_that_keeps_failing_fails_the_sync_and_holds_up_no_new_write() {
+    const FAILED: &str =
+        r#"{"error": {"code": "unavailable", "message": "the search has failed"}}"#;
     let site = Site::new("hold").await;
     let (lost, _spare) = lost_and_spare(&site).await;
     lost.link.intercept(|request| {
         match open::<UploadHead>(request.body()).is_ok_and(|head| head.check.is_some()) {
-            true => no_seat(),
+            true => Delivery::Answered(reply(503, &[("retry-after", "1")], FAILED)),
             false => Delivery::Passes,
         }
     });

@@ -35,7 +35,18 @@ The index listed an id once for each slot, which hid two folders that upload in 
 
 ## Cost
 
-COST
+Eight real tablets made three shifts of 500 held captures and 10 deletes each, with a restart before each, against one node on the mock of S3. These are the calls for the region's log and the uploads, in one run of each.
+
+| | 0.5.0 | With this |
+| --- | ---: | ---: |
+| Writes to the store | 183 | 184 |
+| Their bytes | 1,928,235 | 1,928,255 |
+| Reads of the index of ids | 8 | 8 |
+| Reads of the log's slots and floor | 816 | 838 |
+| Bytes that the tablets sent | 1,790,648 | 1,791,014 |
+| Bytes that they received | 68,105 | 68,517 |
+
+The slots and their reads depend on timing, as the node also reads in the background. The count was made before a poll had to ask for its new number, which takes a byte, and before [any delete began a backlog](bugs/new-region-awaited-no-add.md).
 
 A poll's reply has one more number. After a restore or its upgrade, each tablet makes one check, which reads no slot. A folder with a twin makes one after each upload.
 The first list of a region reads its index of ids, and builds that if the region shares. It also reads each slot that repeats an id, which takes a delete, a promotion or a correction.

@@ -58,6 +58,7 @@ impl Cursor {
             witnesses,
             health,
             receipts_of: self.receipts_of.filter(|_| needs_vouching),
+            asks_last_write: Some(true),
         }
     }
 

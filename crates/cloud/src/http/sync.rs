@@ -110,6 +110,7 @@ pub(super) async fn answer(
         Freshness::Now => Box::pin(resume_move(cloud, access, region, headers, poll.holds)).await?,
         Freshness::Seen => None,
     };
+    let asks_last_write = poll.asks_last_write == Some(true);
     let (nonce, access) = (poll.nonce, resumed.as_ref().unwrap_or(access));
     let Advice { head, version, keep_captures, next } =
         advise(cloud, access, region, headers, poll, freshness).await?;
@@ -119,8 +120,10 @@ pub(super) async fn answer(
     });
     let dates = head.iter().map(|head| (head.state.latest_slot_ms, head.state.dated_after_ms));
     let mut standing = standing::standing(cloud, access, end.into_iter(), dates)?;
-    standing.last_write_slot =
-        head.as_ref().and_then(|it| it.state.last_write_slot(&access.device));
+    standing.last_write_slot = head
+        .as_ref()
+        .filter(|_| asks_last_write)
+        .and_then(|it| it.state.last_write_slot(&access.device));
     let holds_captures = head.as_ref().is_some_and(|head| head.state.mode == CaptureMode::Hold);
     let next_round_ms =
         holds_captures.then(|| cloud.region(region).next_round().as_millis() as u32);

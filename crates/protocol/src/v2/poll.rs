@@ -35,6 +35,9 @@ pub struct Poll {
     /// What it has seen of the store: [`crate::MAX_UPLOAD_STREAMS`] at most.
     #[n(6)]
     pub witnesses: Vec<Witness>,
+    /// Whether the reply should have [`Standing::last_write_slot`].
+    #[n(7)]
+    pub asks_last_write: Option<bool>,
 }
 
 impl Message for Poll {

@@ -209,7 +209,7 @@ async fn log_in_regions(
     Ok(UploadReply {
         others_slots: head.asks_others.and_then(|_| others_slots.collect()),
         conflicts,
-        comparisons,
+        comparisons: comparisons.filter(|all| !all.is_empty()),
         nonce: head.nonce,
         standing,
         streams: head.questions.iter().enumerate().map(status).collect(),

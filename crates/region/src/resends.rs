@@ -310,7 +310,7 @@ impl Replay {
         let (mut found, mut undone) = (BTreeMap::<String, Later>::new(), Undone::default());
         let (mut ended, mut has_rollback, mut sweep_time) = (BTreeSet::new(), false, None);
         let (floor, read) = (self.region.log.floor().await?, |slot| self.acts_on(wanted, slot));
-        let mut reads = self.search_log(wanted, slots, floor, &read);
+        let mut reads = self.search_log(wanted, slots, floor, read);
         'search: while let Some((is_promotion, acts)) = reads.try_next().await? {
             for (version, timestamps, act) in acts.into_iter().rev() {
                 let is_open = |id: &str| {

@@ -305,9 +305,11 @@ paths:
   /v1/regions/{region}/files/delete:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
-      summary: Deletes files for good, either by their `names` or all from `before` a time
-      description: No log remembers it. So a repeat may count fewer, and deletes a file that has been stored again since.
-      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
+      summary: Deletes files, either by their `names` or by age
+      description: >-
+        A delete by name is for good, until the office puts the file again. A repeat may count fewer.
+        It answers 409 while a node of 0.5.0 runs.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       requestBody:
         content:
           application/json:
@@ -316,10 +318,13 @@ paths:
               additionalProperties: false
               properties:
                 names: {$ref: "#/components/schemas/FileNames"}
-                before: {type: string, format: date-time, description: It is compared with each file's `time`.}
+                older_than_s: {type: integer, minimum: 0, description: "An age in seconds, by the store's clock."}
+                before: {type: string, format: date-time, description: "It is compared with each file's `time`, and refused if it is ahead of the store's clock."}
+                paged: {type: boolean, default: false, description: "Lets a delete by age stop after a page. Without it, one of over 10,000 files is refused."}
+                after: {$ref: "#/components/schemas/FileName", description: The last page's `next`.}
                 keep_shared: {type: boolean, default: false, description: Deletes only what the office alone can read.}
                 dry_run: {type: boolean, default: false, description: Only counts them.}
-            example: {before: "2020-01-01T00:00:00Z", keep_shared: true}
+            example: {older_than_s: 7776000, keep_shared: true, paged: true}
       responses:
         "200":
           description: How many files it found to delete.
@@ -329,8 +334,9 @@ paths:
                 type: object
                 additionalProperties: false
                 required: [deleted]
-                properties: {deleted: {type: integer}}
-        "202": {$ref: "#/components/responses/Running"}
+                properties:
+                  deleted: {type: integer}
+                  next: {$ref: "#/components/schemas/FileName", description: It is absent on the last page.}
         default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/conflicts:
     parameters: [{$ref: "#/components/parameters/region"}]
@@ -1215,7 +1221,8 @@ components:
         key_id: {type: [string, "null"]}
         action:
           enum: [change, import, promote, ack, rollback, set_region, delete_region, set_collection, enroll,
-                 reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device]
+                 reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device,
+                 share_files, delete_files, drop_file]
         region: {type: [string, "null"], description: "The region written to, or the device's first."}
         other_regions: {type: array, items: {type: string}, description: "The device's other regions, and those that the write took from it. Absent if there are none."}
-        subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name."}
+        subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name. For files, their names or their age."}

@@ -7,7 +7,7 @@ A thumbnail in the payload made a record six times as long to download. A file s
 
 ## The design
 
-A file's name is the BLAKE3 hash of its bytes, and no log knows of it. So a repeated or late upload is harmless, a copy checks itself, and restores gain no rule.
+A file's name is the BLAKE3 hash of its bytes, and no log knows of it. So a repeated upload is harmless, a copy checks itself, and restores gain no rule. Shares and deletes turned out to need [an order](order-of-files.md).
 [The manual](../docs/files.md) has the behaviour and the figures. These are the choices within that design.
 
 | Question | Chosen | Not chosen |

@@ -9,7 +9,7 @@ import ctypes
 import json
 import os
 import tempfile
-from datetime import datetime
+from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
@@ -123,7 +123,7 @@ def in_office(cloud: Cloud, folder: Path) -> None:
     with stage("office: delete 1,000 by name", "Python"):
         cloud.delete_files("r", names[:1000])
     with stage("office: delete the rest by age", "Python"):
-        cloud.delete_files("r", before=datetime.now().astimezone())
+        cloud.delete_files("r", older_than=timedelta(0))
 
 
 def main() -> None:

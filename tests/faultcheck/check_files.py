@@ -6,6 +6,7 @@ Exit 1 is a broken promise, and exit 2 a check that missed its case.
 
 import sys
 from collections import Counter, defaultdict
+from functools import cache
 
 from model import INF, read
 
@@ -17,6 +18,34 @@ def earliest(pairs):
     for key, time in pairs:
         times[key] = min(times[key], time)
     return times
+
+
+def states_after(state, kind, says):
+    """What a call may make of a file. It is nothing if the call's answer doesn't fit the state."""
+    is_live = state in ("old", "held", "shared")
+    truth, states = {
+        "put": (None, ["shared"]),
+        "upload": (state != "deleted", [state if state in ("deleted", "shared") else "held"]),
+        "share": (is_live, ["shared" if is_live else state]),
+        "delete": (None, ["deleted"]),
+        # It spares a file whose renewal has only begun.
+        "expire": (None, [state, "expired"] if state == "old" else [state]),
+        "get": (is_live, [state]),
+        "piece": (state == "shared", [state]),
+    }[kind]
+    return states if says in (None, truth) else []
+
+
+@cache
+def has_an_order(calls, state="old"):
+    """A call with no answer may take effect at any later time, or never."""
+    first_answer = min((t1 for _, _, t1, _ in calls if t1 is not None), default=None)
+    return first_answer is None or any(
+        has_an_order(calls[:at] + calls[at + 1 :], after)
+        for at, (kind, t0, _, says) in enumerate(calls)
+        if t0 <= first_answer
+        for after in states_after(state, kind, says)
+    )
 
 
 class Checker:
@@ -47,6 +76,9 @@ class Checker:
         )
         for step in (self.lists, self.reads, self.wants, self.records, self.lookups, self.ends):
             step()
+        for race in self.of["race"]:
+            calls = tuple(map(tuple, race["calls"]))
+            self.hold("a name's calls have an order", has_an_order(calls), race, calls)
 
     def good(self, op):
         return [call for call in self.of[op] if call["st"] == 200]
@@ -287,6 +319,9 @@ def cases(m):
     )
     shared = next(row for row in last["files"] if row[2])
     yield "a file is named by its hash", find("put"), {"got": "0"}
+    for kind, is_found in (("delete", True), ("put", False)):
+        calls = [[kind, 0, 2, None], ["expire", 1, 3, None], ["get", 4, 5, is_found]]
+        yield "a name's calls have an order", find("race"), {"calls": calls}
     yield "a saved file arrives", last, without(held[0])
     yield "confirmed means stored", last, without(held[0])
     yield "a stored file stays", last, without(shared[0])

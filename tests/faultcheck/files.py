@@ -1,5 +1,6 @@
 """Tablets save, send and fetch files while they, their links and the nodes fail. The back office
-shares files, and looks up, lists and counts records. check_files.py checks the record.
+shares files, and looks up, lists and counts records. In a region of their own, puts, uploads,
+shares and deletes of one name race. check_files.py checks the record.
 
 usage: files.py CELLSYNC_BINARY NEW_FOLDER [SECONDS] [SEED]
 """
@@ -8,6 +9,8 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from types import SimpleNamespace
 
 import local  # before numpy, whose threads it limits
@@ -20,6 +23,8 @@ MODES = {"north": "share", "south": "hold"}
 SIZES = (9, 4096, 4097, 20_000, 58_000, 58_000, 58_000, 256 << 10)
 SECONDS_A_FILE = sum(SIZES) / len(SIZES) / 20_000  # at 160 kbps
 BATCH, SMALL_CACHE_MB = 12, 1
+RACED, RACERS = "raced", 3
+RACED_CALLS = ("put", "upload", "share", "share", "delete", "expire", "expire", "get", "piece")
 FAST, FLAKY = [4_000_000, 3_000_000], [1_000_000, 500_000]
 TABLETS = {
     "f0": {"regions": ["north"], "link": FAST, "loses_power": True},
@@ -78,6 +83,31 @@ class Client(Actor):
     def sync_files(self, tablet, seconds, **sent):
         body = {"timeout_s": seconds, "files": True}
         return self.call("sync", tablet, "POST", "/v1/sync", body, dict, seconds + 30, **sent)[1]
+
+    def race(self, kind, data, token, before=None):
+        """Sends one copy of a call to any node, and returns it with what its answer says."""
+        name, office = name_of(data), f"/v1/regions/{RACED}/files"
+        tablets = f"/sync{office}/{name}"
+        method, path, body = {
+            "put": ("POST", office, data),
+            "upload": ("POST", tablets, data),
+            "share": ("POST", f"{office}/share", {"names": [name]}),
+            "delete": ("POST", f"{office}/delete", {"names": [name]}),
+            "expire": ("POST", f"{office}/delete", {"before": before, "paged": True}),
+            "get": ("GET", f"{office}/{name}", None),
+            "piece": ("GET", f"{tablets}?offset=0&limit=99", None),
+        }[kind]
+        bearer = {"Authorization": f"Bearer {token}"} if path.startswith("/sync") else None
+        t0, via = now(), self.random.choice(self.nodes)
+        status, text, headers = self.send(via, method, path, body, 3, bearer)
+        says = {
+            "upload": "cellsync-file-dropped" not in headers,
+            "share": b'"missing":[]' in text,
+            "get": text == data,
+            "piece": text.endswith(data),
+        }.get(kind)
+        is_answered = status == 200 or (kind, status) == ("get", 404)
+        return [kind, t0, now() if is_answered else None, says if is_answered else None]
 
     def list_records(self, region, batches):
         """Pages through the records of some of the back office's batches."""
@@ -162,6 +192,26 @@ class Files(local.Run):
                 path, body = f"/v1/regions/{region}/files/share", {"names": names}
                 me.cloud("share", "POST", path, body, keep=dict, insist=True, names=names)
 
+    def races(self, me):
+        """Each file is held, and is old for the deletes by age of its own race and of later ones."""
+        racers, token = [self.actor() for _ in range(RACERS)], self.machine.tokens["racer"]
+
+        def calls_of(racer, data, before):
+            kinds = racer.random.choices(RACED_CALLS, k=3)
+            return [racer.race(kind, data, token, before) for kind in kinds]
+
+        while not self.healing.wait(0.1):
+            t0, data = now(), me.new_file(32)
+            if me.race("upload", data, token)[2] is None:
+                continue
+            before = datetime.now().astimezone().isoformat()
+            time.sleep(0.02)  # A file system's clock may be a tick behind.
+            with ThreadPoolExecutor(RACERS) as pool:
+                parts = pool.map(calls_of, racers, [data] * RACERS, [before] * RACERS)
+            calls = [call for part in parts for call in part]
+            calls += [me.race(kind, data, token) for kind in ("get", "piece")]
+            self.history.write("race", "cloud", t0, name=name_of(data), calls=calls)
+
     def write_batches(self, me, region):
         live, path = [], f"/v1/regions/{region}/changes"
         while not self.healing.wait(0.4):
@@ -243,10 +293,11 @@ class Files(local.Run):
         for node in self.nodes.values():
             node["flags"] = ["--files", str(self.disk / "files")]
         self.declare("asker", regions=list(MODES))
+        self.declare("racer", regions=[RACED])
         me = self.me = self.new_cloud(self.disk / "store")
-        for region, mode in MODES.items():
+        for region, mode in (MODES | {RACED: "hold"}).items():
             me.cloud("setup", "PUT", f"/v1/regions/{region}", {"captures": mode}, insist=True)
-        self.enrol(me, "asker", *self.tablets)
+        self.enrol(me, "asker", "racer", *self.tablets)
         for name in self.nodes:
             self.machine.stop(name), self.machine.snapshot(name), self.machine.start(name)
         for name in self.tablets:
@@ -280,7 +331,7 @@ class Files(local.Run):
         self.say("nodes and tablets fail")
         jobs = [(job, n) for job in (self.app, self.syncs, self.fail_tablet) for n in self.tablets]
         jobs += [(job, r) for job in (self.office, self.write_batches, self.review) for r in MODES]
-        threads = [self.beside(*job) for job in jobs]
+        threads = [self.beside(*job) for job in [*jobs, (self.races,)]]
         time.sleep(5)
         self.fail_nodes(me, self.seconds, ["kill_all"])
         self.fail_node(me, "kill_all", None)

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import math
 import os
 import re
 import stat
@@ -12,7 +13,7 @@ import warnings
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import IO, Any, Literal, NamedTuple
 from urllib.parse import quote, urlencode
@@ -511,26 +512,36 @@ class Cloud:
         region: str,
         names: str | Iterable[str] | None = None,
         *,
+        older_than: timedelta | None = None,
         before: datetime | None = None,
         keep_shared: bool = False,
         dry_run: bool = False,
     ) -> int:
-        """Delete files for good, by their `names` or all from `before` a time. Return how many."""
-        if (names is None) == (before is None):
-            raise InvalidError("give either names or before")
+        """Delete files by their `names`, or all that are `older_than` an age, and return how many.
+
+        Ages go by the store's clock. `before` gives a time in place of an age.
+        """
+        if sum(given is not None for given in (names, older_than, before)) != 1:
+            raise InvalidError("give either names, older_than or before")
         asked: list[dict[str, object]] = []
         if names is not None:
             asked += [{"names": some} for some in _batches_of_files(names)]
+        if older_than is not None:
+            asked.append({"older_than_s": math.ceil(older_than.total_seconds()), "paged": True})
         if before is not None:
-            asked.append({"before": before.astimezone().isoformat()})
-        path = _path("regions", region, "files", "delete")
-        answers = (
-            self._http.call_for(
+            # A pandas.Timestamp has an `astimezone` of its own.
+            zoned = datetime.combine(before.date(), before.timetz()).astimezone()
+            asked.append({"before": zoned.isoformat(), "paged": True})
+        path, deleted = _path("regions", region, "files", "delete"), 0
+        while asked:
+            which = asked.pop(0)
+            page = self._http.call_for(
                 "deleted", "POST", path, keep_shared=keep_shared, dry_run=dry_run, **which
             )
-            for which in asked
-        )
-        return sum(answer["deleted"] for answer in answers)
+            deleted += page["deleted"]
+            if page.get("next"):
+                asked.append(which | {"after": page["next"]})
+        return deleted
 
     def export(self, region: str, file: str | os.PathLike[str], *, vectors: bool = True) -> None:
         """Write every record of a region as JSON Lines. The file is whole, or is not made.

@@ -63,6 +63,8 @@ def test_the_office_lists_in_pages_and_deletes_by_name_or_by_age(
     assert north.delete_files("north", before=now - timedelta(days=1)) == 0
     assert north.delete_files("north", before=now, keep_shared=True) == 0
     assert north.delete_files("north", before=now, dry_run=True) == 2
+    assert north.delete_files("north", older_than=timedelta(hours=1)) == 0
+    assert north.delete_files("north", older_than=timedelta(0), dry_run=True) == 2
     assert north.delete_files("north", before=now) == 2
     assert list(north.files("north")) == []
 

@@ -41,6 +41,12 @@ pub enum Action {
     Restore,
     /// Enrolled or reassigned a device through a 0.1.0 node, which doesn't record which.
     SetDevice,
+    /// Let a region's tablets read files.
+    ShareFiles,
+    /// Deleted files.
+    DeleteFiles,
+    /// A tablet sent a file that had been deleted by name, which the cloud confirmed and didn't keep.
+    DropFile,
 }
 
 /// One admin write.
@@ -60,7 +66,7 @@ pub struct AuditEntry {
     /// That device's other regions, and those that the write took from it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_regions: Vec<String>,
-    /// The name of the device, or the id of the key, that it concerns.
+    /// The name of the device, the id of the key, or the files that it concerns.
     pub subject: Option<String>,
 }
 

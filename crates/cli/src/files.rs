@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use cellsync_cloud::Client;
@@ -109,10 +108,10 @@ impl Args {
             }
             Action::List { at } => list(&client, &at.region).await,
             Action::Delete { at, names, older_than_days, keep_shared, yes } => {
-                let age = older_than_days.map(|days| Duration::from_hours(24 * u64::from(days)));
-                let before = age.map(|age| (SystemTime::now() - age).into());
-                let dry_run = before.is_some() && !yes;
-                let asked = DeleteFiles { names, before, keep_shared, dry_run };
+                let older_than_s = older_than_days.map(|days| 24 * 3600 * u64::from(days));
+                let dry_run = older_than_s.is_some() && !yes;
+                let asked =
+                    DeleteFiles { names, older_than_s, keep_shared, dry_run, ..Default::default() };
                 let count = ask(client.delete_files(&at.region, &asked)).await?;
                 ensure!(!dry_run, "this would delete {count} files: give --yes to go ahead");
                 print(format_args!("deleted {count} files"))

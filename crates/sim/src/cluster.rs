@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use crate::env::clock::WallClock;
 use crate::env::network::PeerLink;
 use crate::env::process::Process;
-use crate::env::store::{FaultyStore, Outage};
+use crate::env::store::{Aged, FaultyStore, Outage};
 use crate::faults::Fault;
 use crate::model::Backup;
 use crate::payload::Payload;
@@ -23,7 +23,8 @@ use crate::world::{ADMIN_KEY, REGIONS, World};
 pub(crate) struct Cluster {
     world: Arc<World>,
     objects: Arc<InMemory>,
-    files: Arc<InMemory>,
+    pub files: Arc<InMemory>,
+    pub aged_files: Aged,
     machines: Vec<Machine>,
     backup: Option<(InMemory, StoreBackup)>,
     tuning: Tuning,
@@ -73,8 +74,8 @@ impl Cluster {
             },
             ..Tuning::tiny()
         };
-        let (objects, files) = Default::default();
-        Cluster { world: world.clone(), objects, files, machines, backup: None, tuning }
+        let (objects, files, aged_files) = Default::default();
+        Cluster { world: world.clone(), objects, files, aged_files, machines, backup: None, tuning }
     }
 
     /// Injects faults until their period ends.
@@ -208,18 +209,20 @@ impl Cluster {
         sim.trace(format_args!("{url} starts"));
         let host = Host::simulated(machine.disk.clone(), sim.seed());
         let network = world.network.clone();
-        let faulty = |objects: &Arc<InMemory>| {
+        let faulty = |objects: &Arc<InMemory>, aged| {
             let (sim, outage) = (sim.clone(), machine.store_outage.clone());
             Arc::new(FaultyStore {
                 objects: objects.clone(),
                 sim,
                 process: process.clone(),
                 outage,
+                aged,
             })
         };
-        let files = FileStore::new(faulty(&self.files), true, &self.tuning);
+        let files =
+            FileStore::new(faulty(&self.files, self.aged_files.clone()), true, &self.tuning);
         let node = Node::start(NodeParts {
-            store: faulty(&self.objects),
+            store: faulty(&self.objects, Aged::default()),
             host: Host { clock: machine.clock.clone(), ..host },
             cache: "/cache".into(),
             admin_key: ADMIN_KEY.parse()?,

@@ -25,17 +25,22 @@ def main(rig, _):
     shelf = rig.dir / "files/shared/north"
     for _ in range(PHOTOS):
         (shelf / os.urandom(32).hex()).touch()
-    for file in shelf.iterdir():
+    for file in (rig.dir / "files").glob("*/north/*"):
         os.utime(file, (old, old))
 
     command = ["files", "delete", "--region", "north", "--older-than-days", "90", "--yes"]
-    deleting = threading.Thread(target=lambda: print(last_line(attempt(rig, *command)[1])))
+    assert f"would delete {PHOTOS + MANUALS} files" in attempt(rig, *command[:-1])[1]
+    said = []
+    deleting = threading.Thread(target=lambda: said.append(last_line(attempt(rig, *command)[1])))
     deleting.start()
     if CONTROL:
         deleting.join()
+    assert CONTROL or deleting.is_alive()
     for manual in manuals:
         put(node, manual, "north")
     deleting.join()
+    print(said[0])
+    assert int(said[0].removeprefix("deleted ").removesuffix(" files")) >= PHOTOS
     lost = sum(read(node, name, "north") is None for name in names)
     print(f"{lost} of {MANUALS} manuals are gone, though each was put seconds ago")
     return lost > 0

@@ -38,6 +38,7 @@ def main(rig, _):
         if any("#" in path.name for path in copies()):
             break
 
+    assert CONTROL or any("#" in path.name for path in copies())
     name = node.call("POST", "/v1/regions/r/files", data)["name"]
     print(rig.cli("files", "delete", "--region", "r", name, "--yes")), time.sleep(2)
     listed, left = (

@@ -28,6 +28,7 @@ def main(rig, bucket):
     bucket.hook = cut
     status_of(lambda: sync_files(tablet, 3))
     bucket.hook = lambda call: None
+    assert CONTROL or tablet.status()["pending_files"] == 1
     assert rig.cli("files", "delete", "--region", "r", name, "--yes") == "deleted 1 files"
 
     link.online = True

@@ -24,10 +24,12 @@ def main(rig, bucket):
     token, data = rig.cli("enroll", "t", "--region", "r"), os.urandom(50_000)
     name, revoked, late = blake3(data).hexdigest(), threading.Event(), []
 
+    is_reading = threading.Event()
+
     def delay(call):
         if call.method == "GET":
-            time.sleep(2)
-        if call.method == "PUT" and call.name.endswith(name) and revoked.is_set():
+            is_reading.set(), time.sleep(2)
+        if call.method == "PUT" and name in call.name and revoked.is_set():
             late.append(call.name)
 
     def send():
@@ -42,6 +44,7 @@ def main(rig, bucket):
 
     bucket.hook, sender = delay, threading.Thread(target=send)
     CONTROL or (sender.start(), time.sleep(0.3))
+    assert CONTROL or is_reading.wait(30)
     rig.cli("revoke", "t"), revoked.set()
     CONTROL and sender.start()
     sender.join(), time.sleep(0.5)

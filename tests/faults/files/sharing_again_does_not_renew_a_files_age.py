@@ -8,12 +8,12 @@ Right: a file's age counts from when it was last uploaded or shared, so the phot
 
 import os
 
-from bucket import staged
+from bucket import attempt, staged
 from file_steps import CONTROL, cloud, put, read, sync_files
 
 
 def let_pass(rig, name, days):
-    for file in (rig.dir / "files").glob(f"*/north/{name}"):
+    for file in (rig.dir / "files").glob(f"*/north/{name}*"):
         date = file.stat().st_mtime - days * 86400
         os.utime(file, (date, date))
 
@@ -24,6 +24,8 @@ def main(rig, _):
     name = put(tablet, os.urandom(2000))
     sync_files(tablet)
     let_pass(rig, name, 89)
+    count = ["files", "delete", "--region", "north", "--older-than-days", "88"]
+    assert "would delete 1 files" in attempt(rig, *count)[1]
     print(rig.cli("files", "share", "--region", "north", name).replace("\n", ""))
     let_pass(rig, name, 2)
     print(rig.cli(*["files", "delete", "--region", "north", "--older-than-days", "90", "--yes"]))

@@ -35,6 +35,8 @@ def main(rig, bucket):
     bucket.hook, began = delay, time.monotonic()
     sync_files(tablet)
     print(f"the file was confirmed after {time.monotonic() - began:.1f} s")
+    assert first.locked()
+    assert time.monotonic() < began + SLOW_S
     assert rig.cli("files", "delete", "--region", "r", name) == "deleted 1 files"
     time.sleep(max(0, began + SLOW_S + 2 - time.monotonic()) * (not CONTROL))
     other.call("POST", "/v1/files/want", {"names": [name]}), sync_files(other)

@@ -75,14 +75,20 @@ impl Client {
         self.get(&region_path(region, &format!("/files?limit={MAX_RECORDS}{after}"))).await
     }
 
-    /// Deletes files for good, and says how many. It takes any number of names.
+    /// Deletes files, and says how many. It takes any number of names, and goes through every page of
+    /// a delete by age.
     pub async fn delete_files(&self, region: &str, asked: &DeleteFiles) -> Result<u64> {
         let (path, mut deleted) = (region_path(region, "/files/delete"), 0);
-        let (before, keep_shared, dry_run) = (asked.before, asked.keep_shared, asked.dry_run);
         let no_names = asked.names.is_empty().then_some(&[][..]);
         for names in asked.names.chunks(MAX_FILE_NAMES).chain(no_names) {
-            let part = DeleteFiles { names: names.into(), before, keep_shared, dry_run };
-            deleted += self.post::<DeletedFiles>(&path, &part).await?.deleted;
+            let mut part = DeleteFiles { names: names.into(), paged: names.is_empty(), ..*asked };
+            loop {
+                let page: DeletedFiles = self.post(&path, &part).await?;
+                (deleted, part.after) = (deleted + page.deleted, page.next);
+                if page.next.is_none() {
+                    break;
+                }
+            }
         }
         Ok(deleted)
     }

@@ -1,38 +1,45 @@
 //! The office's and the tablets' requests about files. Any node answers them.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::{Body, HttpBody};
-use axum::extract::{Request, State};
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cellsync_admin::{
-    CaptureMode, DeleteFiles, DeletedFiles, FileName, FilePage, MAX_FILE_BYTES, ShareFiles,
+    Action, CaptureMode, DeleteFiles, DeletedFiles, FileName, FilePage, MAX_FILE_BYTES, ShareFiles,
     SharedFiles, StoredFile,
 };
-use cellsync_protocol::files::{MAX_TABLET_FILE_BYTES, PIECE_BYTES, PieceHead, confirmation};
+use cellsync_protocol::files::{
+    DROPPED_HEADER, MAX_TABLET_FILE_BYTES, PIECE_BYTES, PieceHead, confirmation,
+};
 use cellsync_protocol::v2::codes;
 use cellsync_protocol::{Digest, routes};
+use cellsync_region::KeyId;
 use cellsync_server::{ApiError, Json, Path, Query, read_body};
-use futures::{StreamExt, TryStreamExt, stream};
-use serde::Deserialize;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 
 use super::auth::{Access, Need};
 use super::download::check_reads;
 use super::relay::MAX_SYNC_BYTES;
 use super::replies::ReplyRoom;
 use super::sync::reply;
-use super::{Answer, RegionName, Shared, page_size, refuse};
-use crate::Error;
-use crate::file_store::{FILES_AT_ONCE, FileStore, Shelf};
+use super::{Answer, RegionName, Shared, page_size, refuse, request_id};
+use crate::file_store::{FileStore, RegionFiles, Shelf, Upload, Writer};
 use crate::node::Cloud;
+use crate::{Error, audit};
 
 /// For how long a tablet is asked to keep its files when a node has no time or room for them.
 const BUSY_PAUSE_S: u32 = 30;
+/// How many of a request's names its entry in the audit spells out.
+const AUDITED_NAMES: usize = 100;
 
 const _: () =
     assert!(MAX_TABLET_FILE_BYTES <= MAX_SYNC_BYTES, "a tablet's body must hold its file");
@@ -47,21 +54,15 @@ impl Files {
         self.0.as_deref().ok_or_else(|| ApiError::new(StatusCode::CONFLICT, "no_file_store", cause))
     }
 
-    /// The same for a write, which must never be confirmed into a place that other nodes don't have.
-    async fn checked(&self, cloud: &Cloud) -> Answer<&FileStore> {
-        let store = self.store()?;
-        if store.is_the_clouds(&cloud.context).await.map_err(store_failed)? {
-            return Ok(store);
-        }
-        let cause = "this node's --files is not the cloud's store of files: correct it, or mount its volume";
-        tracing::warn!("{cause}");
-        Err(ApiError::new(StatusCode::CONFLICT, "other_file_store", cause))
-    }
-
-    /// The same for any other call, which trusts the last check.
-    async fn known(&self, cloud: &Cloud) -> Answer<&FileStore> {
-        let store = self.store()?;
-        if store.was_the_clouds() { Ok(store) } else { Box::pin(self.checked(cloud)).await }
+    /// A region's files, unless this node has another place than the others.
+    async fn of_region<'a>(&'a self, cloud: &Cloud, region: &'a str) -> Answer<RegionFiles<'a>> {
+        let found = self.store()?.of_region(cloud, region).await.map_err(store_failed)?;
+        found.ok_or_else(|| {
+            let cause = "this node's --files is not the cloud's store of files: correct it, or mount \
+                         its volume";
+            tracing::warn!("{cause}");
+            ApiError::new(StatusCode::CONFLICT, "other_file_store", cause)
+        })
     }
 
     /// The store for a tablet, whose files go behind other tablets' captures too.
@@ -79,22 +80,78 @@ fn name_in(Path((_, name)): Path<(String, String)>) -> Answer<FileName> {
     name.parse().map_err(ApiError::invalid)
 }
 
+/// Who asks for an office's write, and the name that its repeats share.
+pub(super) struct Asker {
+    cloud: Arc<Cloud>,
+    access: Access,
+    headers: HeaderMap,
+    uri: Uri,
+}
+
+impl FromRequestParts<Arc<Cloud>> for Asker {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        cloud: &Arc<Cloud>,
+    ) -> Result<Asker, Infallible> {
+        let access = parts.extensions.get::<Access>().expect("the route is guarded").clone();
+        Ok(Asker {
+            cloud: cloud.clone(),
+            access,
+            headers: parts.headers.clone(),
+            uri: parts.uri.clone(),
+        })
+    }
+}
+
+impl Asker {
+    fn request(&self, asked: &impl Serialize) -> Digest {
+        let body = serde_json::to_vec(asked).expect("it came as JSON, or is a name");
+        request_id(&self.cloud, &self.headers, &self.uri, &body)
+    }
+
+    /// Does `write`, and sees to its entry in the audit.
+    async fn audited<T>(
+        &self,
+        request: Digest,
+        action: Action,
+        region: &str,
+        subject: &str,
+        write: impl Future<Output = crate::Result<T>>,
+    ) -> crate::Result<T> {
+        let (now, key) = (self.cloud.context.now(), self.access.author(action).key);
+        let event = audit::files::event(now, key, action, region, subject);
+        self.cloud.audit.noted(request, event, Box::pin(write)).await
+    }
+}
+
+/// How the audit gives some names.
+fn audited_names(names: &[FileName]) -> String {
+    let (first, rest) = names.split_at(names.len().min(AUDITED_NAMES));
+    let more = (!rest.is_empty()).then(|| format!("and {} more", rest.len()));
+    Vec::from_iter(first.iter().map(FileName::to_string).chain(more)).join(" ")
+}
+
 pub(super) async fn put(
-    State(cloud): Shared,
-    Extension(access): Extension<Access>,
+    asker: Asker,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     body: Body,
 ) -> Answer<Json<StoredFile>> {
-    let (store, bytes) = (files.store()?, read_body(body, MAX_FILE_BYTES).await?);
-    files.checked(&cloud).await?;
-    match cloud.existing_region(access.control(), &region).await {
+    let (cloud, control) = (&asker.cloud, asker.access.control());
+    files.store()?;
+    let bytes = read_body(body, MAX_FILE_BYTES).await?;
+    let files = files.of_region(cloud, &region).await?;
+    match cloud.existing_region(control, &region).await {
         // A tablet may be enrolled before its region has a record.
-        Err(Error::NotFound(_)) if access.control().is_given_to_a_tablet(&region) => {}
+        Err(Error::NotFound(_)) if control.is_given_to_a_tablet(&region) => {}
         found => drop(found?),
     }
     let (name, bytes) = cloud.compute(|| (FileName::of(&bytes), bytes)).await;
-    store.put(Shelf::Shared, &region, name, bytes).await?;
+    let writer = Writer::new(cloud, Some(asker.request(&name)));
+    Box::pin(files.put(&writer, name, bytes)).await?;
+    files.check_place().await?;
     Ok(Json(StoredFile { name }))
 }
 
@@ -106,12 +163,12 @@ pub(super) async fn get(
     RegionName(region): RegionName,
     path: Path<(String, String)>,
 ) -> Answer<Response> {
-    let (store, name) = (files.known(&cloud).await?, name_in(path)?);
-    // Only the office's own files are large, so this is the most that the read will hold.
-    let shared_bytes = store.size(Shelf::Shared, &region, name).await?.unwrap_or(0);
+    let (files, name) = (files.of_region(&cloud, &region).await?, name_in(path)?);
+    let found = files.find(name).await?;
+    let shared_bytes = found.shared_bytes().await?.unwrap_or(0);
     let _room = room.take((shared_bytes as usize).max(MAX_TABLET_FILE_BYTES))?;
     let missing = || ApiError::not_found(format!("there is no file {name} in {region}"));
-    let bytes = store.get(&region, name).await?.ok_or_else(missing)?;
+    let bytes = found.bytes().await?.ok_or_else(missing)?;
     // A browser must not run what a tablet has sent.
     let headers = [(CONTENT_TYPE, "application/octet-stream"), (X_CONTENT_TYPE_OPTIONS, "nosniff")];
     Ok((headers, bytes).into_response())
@@ -129,41 +186,54 @@ pub(super) async fn list(
     RegionName(region): RegionName,
     Query(PageQuery { after, limit }): Query<PageQuery>,
 ) -> Answer<Json<FilePage>> {
-    Ok(Json(files.known(&cloud).await?.page(&region, after, page_size(limit)?).await?))
+    Ok(Json(files.of_region(&cloud, &region).await?.page(after, page_size(limit)?).await?))
 }
 
 pub(super) async fn share(
-    State(cloud): Shared,
+    asker: Asker,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     Json(ShareFiles { mut names }): Json<ShareFiles>,
 ) -> Answer<Json<SharedFiles>> {
-    let (store, mut seen) = (files.known(&cloud).await?, BTreeSet::new());
+    let (files, mut seen) = (files.of_region(&asker.cloud, &region).await?, BTreeSet::new());
     names.retain(|&name| seen.insert(name));
-    let outcomes = stream::iter(names.clone()).map(|name| store.share(&region, name));
-    let outcomes: Vec<bool> = outcomes.buffered(FILES_AT_ONCE).try_collect().await?;
-    let mut answer = SharedFiles::default();
-    for (name, is_shared) in names.into_iter().zip(outcomes) {
-        if is_shared { answer.shared.push(name) } else { answer.missing.push(name) }
-    }
+    let (request, subject) = (asker.request(&names), audited_names(&names));
+    let writer = Writer::new(&asker.cloud, Some(request));
+    let share = files.share(&writer, names);
+    let answer = asker.audited(request, Action::ShareFiles, &region, &subject, share).await?;
+    files.check_place().await?;
     Ok(Json(answer))
 }
 
 pub(super) async fn delete(
-    State(cloud): Shared,
-    Extension(access): Extension<Access>,
+    asker: Asker,
     Extension(files): Extension<Files>,
     RegionName(region): RegionName,
     Json(asked): Json<DeleteFiles>,
 ) -> Answer<Json<DeletedFiles>> {
-    if asked.names.is_empty() == asked.before.is_none() {
-        return Err(ApiError::invalid("give either some `names` or a time `before`"));
+    let which = match (&asked.names[..], asked.older_than_s, asked.before) {
+        (names @ [_, ..], None, None) => audited_names(names),
+        ([], Some(age), None) => format!("older than {age} s"),
+        ([], None, Some(before)) => format!("before {}", before.to_rfc3339()),
+        _ => {
+            let cause = "give either some `names`, an age `older_than_s` or a time `before`";
+            return Err(ApiError::invalid(cause));
+        }
+    };
+    if asked.after.is_some() && !(asked.paged && asked.names.is_empty()) {
+        return Err(ApiError::invalid("only a delete by age that is `paged` takes `after`"));
     }
-    let deleted = files.known(&cloud).await?.delete(&region, &asked).await?;
-    if !asked.dry_run {
-        tracing::info!(region, deleted, by = access.account(), "deleted files");
+    let (files, request) = (files.of_region(&asker.cloud, &region).await?, asker.request(&asked));
+    let writer = Writer::new(&asker.cloud, Some(request));
+    let delete = files.delete(&writer, &asked);
+    if asked.dry_run {
+        return Ok(Json(Box::pin(delete).await?));
     }
-    Ok(Json(DeletedFiles { deleted }))
+    let subject = if asked.keep_shared { format!("{which}, unless shared") } else { which };
+    let answer = asker.audited(request, Action::DeleteFiles, &region, &subject, delete).await?;
+    files.check_place().await?;
+    tracing::info!(region, answer.deleted, by = asker.access.account(), "deleted files");
+    Ok(Json(answer))
 }
 
 /// Counts the memory of a tablet's file before any of it is read.
@@ -214,7 +284,7 @@ pub(super) async fn welcome(
         return Err(too_busy());
     }
     // It also finds an outage of the store, before that costs the tablet a whole file.
-    files.checked(&cloud).await?;
+    files.of_region(&cloud, &region).await?.check_takes_files().await.map_err(store_failed)?;
     Ok(answer(&asked, |_| Body::empty()))
 }
 
@@ -240,7 +310,8 @@ pub(super) async fn upload(
     asked: HeaderMap,
     body: Body,
 ) -> Answer<Response> {
-    let (store, name) = (files.store()?, name_in(path)?);
+    files.store()?;
+    let name = name_in(path)?;
     check_writes(&access, &region)?;
     let bytes = read_body(body, MAX_TABLET_FILE_BYTES).await?;
     if FileName::of(&bytes) != name {
@@ -261,9 +332,24 @@ pub(super) async fn upload(
         found => found?.state.mode,
     };
     let shelf = if mode == CaptureMode::Share && !hold { Shelf::Shared } else { Shelf::Inbox };
-    files.checked(&cloud).await?;
-    store.put(shelf, &region, name, bytes).await.map_err(store_failed)?;
-    Ok(answer(&asked, |nonce| confirmation(name, nonce).0.to_vec().into()))
+    let (files, device) = (files.of_region(&cloud, &region).await?, &access.device);
+    let store = async {
+        let upload = files.upload(&Writer::new(&cloud, None), shelf, name, bytes).await?;
+        files.check_place().await.map(|()| upload)
+    };
+    let upload = Box::pin(store).await.map_err(|error| {
+        tracing::warn!(device, region, "a tablet's file could not be stored");
+        store_failed(error)
+    })?;
+    let mut reply = answer(&asked, |nonce| confirmation(name, nonce).0.to_vec().into());
+    if let Upload::Dropped(delete) = upload {
+        let (now, subject) = (cloud.context.now(), format!("{name} from {device}"));
+        let event = audit::files::event(now, KeyId::default(), Action::DropFile, &region, &subject);
+        let request = Digest::of_value(&(&region, &subject, delete));
+        Box::pin(cloud.audit.noted(request, event, async { Ok(()) })).await?;
+        reply.headers_mut().insert(DROPPED_HEADER, HeaderValue::from_static("1"));
+    }
+    Ok(reply)
 }
 
 #[derive(Deserialize)]
@@ -283,18 +369,18 @@ pub(super) async fn piece(
 ) -> Answer<Response> {
     let (store, name) = (files.store_if_idle(&cloud)?, name_in(path)?);
     check_reads(&cloud, &access, &region).await?;
-    files.known(&cloud).await?;
+    let files = files.of_region(&cloud, &region).await?;
     let (device, limit) = (&access.device, limit.min(PIECE_BYTES));
     if !store.downloads.budget.has_room_for(device, &region) {
         return Err(too_busy());
     }
-    let found = store.piece(&region, name, offset, limit).await.map_err(store_failed)?;
+    let found = files.piece(name, offset, limit).await.map_err(store_failed)?;
     let (file_bytes, bytes) = found.unzip();
     let bytes = bytes.unwrap_or_default();
     let bytes = store.downloads.hold(device, &region, Digest::of(&bytes), bytes);
     let bytes = bytes.ok_or_else(too_busy)?;
     Ok(answer(&asked, |nonce| {
         let parts = [PieceHead { file_bytes }.seal(nonce).into(), bytes];
-        Body::from_stream(stream::iter(parts).map(Ok::<_, std::convert::Infallible>))
+        Body::from_stream(stream::iter(parts).map(Ok::<_, Infallible>))
     }))
 }

@@ -47,7 +47,7 @@ impl Cloud {
             found.faults.push("all of audit/ is missing".into());
         }
         noting_damage(self.context.store.verify_identity().await, &mut found)?;
-        for name in [SALT, AUTHORITY] {
+        for name in [SALT, AUTHORITY, crate::file_store::FILES_IDENTITY] {
             // That checks its digest.
             noting_damage(self.context.store.get_value::<()>(&name.into()).await, &mut found)?;
         }

@@ -9,6 +9,7 @@ mod counts;
 mod devices;
 mod failover;
 mod feed;
+mod files;
 mod fleet_metrics;
 mod gone_back;
 mod jobs;

@@ -1,7 +1,9 @@
 //! The object store as one node sees it: linearizable, but slow and behind a bad network.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -38,6 +40,20 @@ pub(crate) struct FaultyStore {
     pub sim: Sim,
     pub process: Process,
     pub outage: Arc<Mutex<Option<Outage>>>,
+    pub aged: Aged,
+}
+
+/// The tags of the objects that seem a day older than they are.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Aged(pub Arc<Mutex<BTreeSet<Option<String>>>>);
+
+impl Aged {
+    fn date(&self, mut object: ObjectMeta) -> ObjectMeta {
+        if self.0.lock().contains(&object.e_tag) {
+            object.last_modified -= Duration::from_hours(24);
+        }
+        object
+    }
 }
 
 fn timeout() -> Error {
@@ -117,7 +133,8 @@ impl ObjectStore for FaultyStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let (objects, path) = (self.objects.clone(), path.clone());
-        self.call(false, async move { objects.get_opts(&path, options).await }).await
+        let found = self.call(false, async move { objects.get_opts(&path, options).await }).await?;
+        Ok(GetResult { meta: self.aged.date(found.meta), ..found })
     }
 
     fn delete_stream(
@@ -145,7 +162,8 @@ impl ObjectStore for FaultyStore {
             let list = async move { Ok(objects.list(prefix.as_ref())) };
             store.call(false, list).await
         };
-        futures::stream::once(listing).try_flatten().boxed()
+        let aged = self.aged.clone();
+        futures::stream::once(listing).try_flatten().map_ok(move |object| aged.date(object)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

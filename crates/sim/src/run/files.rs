@@ -1,10 +1,14 @@
 //! Files under faults: none that was saved is lost, none is wrong, and none reaches a stranger.
 
+mod order;
+mod races;
+
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::FileName;
 use futures::future::try_join_all;
 use http::StatusCode;
 use parking_lot::Mutex;
+use races::Racers;
 
 use super::Run;
 use crate::admin::{Admin, Reply};
@@ -20,15 +24,18 @@ impl Run {
             self.world.model(region).mode = mode;
         }
         self.set_up().await.context("setting up")?;
-        let model = &Mutex::default();
+        let (model, mut racers) =
+            (&Mutex::default(), Racers::new(&self.admin, &self.cluster).await?);
         tokio::try_join!(
             biased;
             self.world.fault_period(20_000..60_000),
             self.cluster.inject_faults(),
             work_in_office(&self.admin, model),
+            racers.race(),
             try_join_all(self.tablets.iter_mut().map(|tablet| tablet.work_with_files(model))),
         )?;
         self.heal().await?;
+        racers.check().await?;
         for tablet in &mut self.tablets {
             tablet.send_all_files().await?;
         }

@@ -7,6 +7,7 @@
 #![allow(clippy::disallowed_methods, reason = "this is the real file system")]
 
 mod disk;
+mod guest;
 mod listing;
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ use cellsync_host::Host;
 use disk::Root;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+pub use guest::GuestFolder;
 use listing::{Entry, entries};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -40,9 +42,13 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    /// A store is for its owner alone, as it holds the records and the authority's key.
     pub fn open(path: &std::path::Path) -> Result<Folder> {
         Host::real().disk.create_dir_all(path).map_err(failed)?;
+        Folder::open_existing(path)
+    }
+
+    /// A store is for its owner alone, as it holds the records and the authority's key.
+    fn open_existing(path: &std::path::Path) -> Result<Folder> {
         let root = Arc::new(Root::new(path.canonicalize().map_err(failed)?));
         let closed = match fs::read_dir(path).map_err(failed)?.next() {
             None => fs::set_permissions(path, Permissions::from_mode(0o700)),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 pub use bucket::Bucket;
 use bucket::Settings;
 use folder::Folder;
+pub use folder::GuestFolder;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use url::Url;
@@ -98,6 +99,12 @@ pub async fn open(location: &str, instance_credentials: bool) -> Result<Opened> 
             Ok(Opened { objects, bucket: Some(bucket), has_own_clock, has_expiring_keys })
         }
     }
+}
+
+/// Fails if the environment can't reach any bucket. It asks nobody.
+pub fn check_bucket_settings(location: &str, instance_credentials: bool) -> Result<()> {
+    let settings = Settings::from_env(instance_credentials);
+    settings.map(drop).map_err(|error| unusable(location, &error.to_string()))
 }
 
 /// The canonical path of a store that has been opened, if it is a folder.

@@ -7,6 +7,7 @@
 mod activity;
 mod answers;
 mod copy;
+mod dated;
 mod format;
 mod hedge;
 mod hiding;

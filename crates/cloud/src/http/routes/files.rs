@@ -18,7 +18,7 @@ pub(super) fn table(serve: &RouteBuilder, store: Files) -> Table {
         ("/v1/regions/{region}/files?after&limit", read(get(files::list))),
         ("/v1/regions/{region}/files/{file}", read(get(files::get))),
         ("/v1/regions/{region}/files/share", serve.here(REVIEW, post(files::share))),
-        ("/v1/regions/{region}/files/delete", serve.long(serve.here(ADMIN, post(files::delete)))),
+        ("/v1/regions/{region}/files/delete", serve.here(ADMIN, post(files::delete))),
         ("/sync/v1/regions/{region}/files", serve.naming_writer(tablets(get(files::welcome)))),
         ("/sync/v1/regions/{region}/files/{file}", tablets(get(files::piece))),
         ("/sync/v1/regions/{region}/files/{file}", upload),

@@ -154,11 +154,11 @@ async fn pages_name_each_file_once_and_deletes_go_by_name_or_by_age() {
 
         // A new upload makes a file young again, wherever its other copy is.
         let end = listed(&site, 99).await.iter().map(|it| it.time).max().unwrap();
-        let before = end + Duration::from_nanos(1);
+        let before = end + Duration::from_micros(1);
         tablet.engine.put_file(&photos[15]).unwrap();
         tablet.sync_files().await;
         assert_eq!(delete(json!({"before": before, "dry_run": true})).await, 16);
-        assert_eq!(delete(json!({"before": before, "keep_shared": true})).await, 10);
+        assert_eq!(delete(json!({"before": before, "keep_shared": true})).await, 7);
         assert_eq!(delete(json!({"before": before})).await, 9);
         let left = listed(&site, 99).await;
         assert!(left.len() == 1 && left[0].name == FileName::of(&photos[15]) && left[0].shared);

@@ -1,6 +1,6 @@
 //! The folder store's calls of the file system. They all block.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellsync_host::Host;
+use cellsync_host::files::if_found;
 use object_store::PutPayload;
 use parking_lot::Mutex;
 
@@ -205,6 +206,21 @@ impl Root {
         (self.sync)(draft.parent().unwrap_or(&self.path))?;
         fs::remove_file(draft)
     }
+}
+
+/// Durably removes the drafts of the objects with these `names`, but for those that are being written.
+pub(super) fn remove_drafts(folder: &Path, names: &BTreeSet<String>) -> io::Result<()> {
+    let Some(entries) = if_found(fs::read_dir(folder))? else { return Ok(()) };
+    for entry in entries {
+        let entry = entry?;
+        if split_draft(&entry.file_name()).is_some_and(|(object, _)| names.contains(object))
+            && if_found(File::open(entry.path()))?.is_some_and(|file| !is_locked_by_another(&file))
+        {
+            if_found(fs::remove_file(entry.path()))?;
+            File::open(folder)?.sync_all()?;
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn is_draft(name: &OsStr) -> bool {

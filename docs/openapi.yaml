@@ -1199,6 +1199,7 @@ components:
         versions: {$ref: "#/components/schemas/Versions"}
         last_seen_unix_ms: {type: [integer, "null"]}
         pending: {type: [integer, "null"]}
+        pending_files: {type: [integer, "null"]}
         backlog_bytes: {type: [integer, "null"]}
         downloads:
           type: object

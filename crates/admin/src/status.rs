@@ -133,6 +133,9 @@ pub struct DeviceStatus {
     pub last_seen_unix_ms: Option<u64>,
     /// Its writes not yet confirmed.
     pub pending: Option<u64>,
+    /// Its files not yet confirmed. A tablet of 0.5.0 or earlier reports none.
+    #[serde(default)]
+    pub pending_files: Option<u64>,
     /// About how much it has to download to catch up with what is published now.
     pub backlog_bytes: Option<u64>,
     /// By region, how far each first download has got.

@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tokio::sync::Notify;
 
+use crate::disk::DiskBudget;
 use crate::journal::Journal;
 use crate::pools::{WidePool, run_on};
 use crate::region_folders::RegionFolders;
-use crate::reserve::DiskReserve;
 use crate::stopwatch::SteadyClock;
 use crate::table::{Reading, Table};
 use crate::view::ViewHandle;
@@ -42,7 +42,7 @@ pub struct Context {
     /// Never held through work on the disk.
     pub table: Mutex<Table>,
     pub view: ViewHandle,
-    pub reserve: DiskReserve,
+    pub budget: DiskBudget,
     /// Where heavy computation runs, if not on `wide_pool`.
     pub pool: ArcSwapOption<ThreadPool>,
     pub wide_pool: WidePool,
@@ -59,17 +59,17 @@ impl Context {
 
     /// Makes the table durable. On a full disk it borrows from `lender`, a replica's reserve.
     pub fn save_journal(&self, lender: &ReserveHandle) -> Result<()> {
-        self.reserve.retry_borrowing(lender, || self.journal.lock().save(&self.table, &[]))
+        self.budget.retry_borrowing(lender, || self.journal.lock().save(&self.table, &[]))
     }
 
     /// Holds the reserve's space again once a call is done with it. Left to upkeep, another app may
     /// take it first, and the deletes that follow would have none.
     pub fn take_back_reserve(&self) {
-        if self.reserve.is_short() {
+        if self.budget.is_short() {
             // A file that has been removed takes its space for as long as a view maps it.
             self.view.free_replaced();
             // If this fails, the space is still there for a delete, only not held.
-            _ = self.reserve.take_back();
+            _ = self.budget.take_back();
         }
     }
 
@@ -105,6 +105,11 @@ pub struct Folder(pub PathBuf, RegionFolders);
 const LOGS: &str = "captures";
 const INDEXES: &str = "index";
 
+/// See [`Folder::logs`].
+pub fn logs_in(device: &Path) -> PathBuf {
+    device.join(LOGS)
+}
+
 impl Folder {
     /// Learns what the regions' folders in `dir` are named.
     pub fn read(disk: &dyn Disk, dir: &Path) -> io::Result<Folder> {
@@ -117,7 +122,7 @@ impl Folder {
 
     /// What can't be replaced: the journal, and a log for each region.
     pub fn logs(&self) -> PathBuf {
-        self.0.join(LOGS)
+        logs_in(&self.0)
     }
 
     pub fn log(&self, region: &str) -> PathBuf {

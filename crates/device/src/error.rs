@@ -196,9 +196,12 @@ impl From<cellsync_sync::Error> for Error {
             Sync::Cancelled => Error::Cancelled,
             Sync::Local(error) => match error.downcast::<cellsync_index::Error>() {
                 Ok(error) => (*error).into(),
-                Err(error) => {
-                    error.downcast().map_or_else(|e| Error::Io(io::Error::other(e)), |e| *e)
-                }
+                Err(error) => match error.downcast::<cellsync_replica::Error>() {
+                    Ok(error) => (*error).into(),
+                    Err(error) => {
+                        error.downcast().map_or_else(|e| Error::Io(io::Error::other(e)), |e| *e)
+                    }
+                },
             },
         }
     }
@@ -240,6 +243,7 @@ impl From<cellsync_index::Error> for Error {
 impl From<cellsync_replica::Error> for Error {
     fn from(error: cellsync_replica::Error) -> Error {
         match error {
+            cellsync_replica::Error::TooLarge(region) => Error::RegionTooLarge(region),
             cellsync_replica::Error::Index(error) => error.into(),
             other => Error::Damaged(other.to_string()),
         }

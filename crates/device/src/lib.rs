@@ -36,7 +36,6 @@ mod pools;
 mod region;
 mod region_folders;
 mod requests;
-mod reserve;
 mod saved_state;
 mod sealed;
 mod stopwatch;

@@ -9,9 +9,9 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::disk::DiskBudget;
 use crate::double_write::DoubleWriteFile;
 use crate::files::if_writable;
-use crate::reserve::DiskReserve;
 
 /// How far the saved time of the last sync may lag. Saving it after each would wear the disk.
 const MAX_SYNC_LAG_MS: u64 = 60_000;
@@ -89,19 +89,19 @@ impl StateFile {
 
     /// Forgets what the cloud said of the last token, unless its wipe is unfinished. Call it before
     /// the new one is saved, which then no longer counts as new.
-    pub fn note_new_token(&self, reserve: &DiskReserve) -> Result<()> {
+    pub fn note_new_token(&self, budget: &DiskBudget) -> Result<()> {
         if !matches!(self.lock().access, Access::Revoked | Access::Wiped) {
             return Ok(());
         }
         self.lock().access = Access::Granted;
-        if_writable(self.save(reserve))
+        if_writable(self.save(budget))
     }
 
     /// Makes the state durable, if it has changed.
-    pub fn save(&self, reserve: &DiskReserve) -> Result<()> {
+    pub fn save(&self, budget: &DiskBudget) -> Result<()> {
         self.save_unless(
             |saved, current| saved == current,
-            |file, state| reserve.retry_if_full(|| file.save(state)),
+            |file, state| budget.retry_if_full(|| file.save(state)),
         )
     }
 

@@ -63,6 +63,10 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
     /// Bytes that can still be written under `dir`.
     fn free_bytes(&self, dir: &Path) -> io::Result<u64>;
+    /// How many more files can be made there. Some file systems set no limit.
+    fn free_names(&self, _dir: &Path) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
     /// How many bytes of files this process can keep in memory.
     fn cache_bytes(&self) -> u64 {
         u64::MAX

@@ -16,7 +16,6 @@ mod planes;
 mod query;
 mod raw_json;
 mod records;
-mod room;
 mod search;
 mod search_index;
 mod snapshot;
@@ -30,8 +29,7 @@ pub use filter::*;
 pub use originals::Original;
 pub use query::*;
 pub use raw_json::RawJson;
-pub use records::StoredRecord;
-pub use room::OwnersRoom;
+pub use records::{StoredRecord, mean_compression_saving};
 pub use search::{Found, Hit, Originals, Query, Stage, Work, search};
 pub use snapshot::{LeanSnapshot, Snapshot};
 pub use transaction::Transaction;
@@ -39,4 +37,4 @@ pub use words::{
     DistanceScale, MAX_TEXT_BYTES, PayloadTerms, Placed, Ranker, TermCache, TextError, TextQuery,
     WordCounts, WordScore,
 };
-pub use writer::Index;
+pub use writer::{Index, Size};

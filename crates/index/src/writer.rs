@@ -11,11 +11,13 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, OwnersRoom, Result, Snapshot, Transaction, early_checks, outlining};
+use crate::{Error, Result, Snapshot, Transaction, early_checks, outlining};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
 const AMPLE_ROOM_BYTES: u64 = 128 << 20;
+/// More than a step of upkeep writes.
+const STEP_ROOM_BYTES: u64 = 8 << 20;
 /// One meets a bad sector, the repair in the next meets all the others, and the last knows them.
 const TRIES_OF_A_CHANGE: usize = 3;
 
@@ -33,7 +35,8 @@ pub struct Index {
     /// Tasks that found the disk full wait for more room, or for a change. Each try leaves
     /// garbage, and compacting that for ever would wear the flash out.
     room_needed: BTreeMap<Task, u64>,
-    owners_room: Option<OwnersRoom>,
+    /// The free space that upkeep leaves alone, when it only makes search quick.
+    left_free: Option<u64>,
     /// The bytes that the last rebuild had written when it was given up. The next waits for room for more.
     too_few_for_rebuild: u64,
     /// Whether blobs may have been written or mapped since the last [`early_checks`].
@@ -41,6 +44,15 @@ pub struct Index {
     disk: Arc<dyn Disk>,
     /// How many times since the last change deriving planes or outlines has met damage.
     failed_derivations: usize,
+}
+
+/// What an index takes of the disk.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Size {
+    /// Its records, and all that is derived from them.
+    pub live_bytes: u64,
+    /// What compaction could free.
+    pub garbage_bytes: u64,
 }
 
 /// A kind of upkeep.
@@ -81,7 +93,7 @@ impl Index {
             maintenance: Maintenance::default(),
             purge_cursor: 0,
             room_needed: BTreeMap::new(),
-            owners_room: None,
+            left_free: None,
             too_few_for_rebuild: 0,
             has_unchecked_blobs: true,
             disk,
@@ -166,18 +178,53 @@ impl Index {
         self.store.set_loading(is_loading);
     }
 
-    /// Has the upkeep that only makes search quick wait, rather than take this `room`.
-    pub fn leave_room(&mut self, room: OwnersRoom) {
-        self.owners_room = Some(room);
+    /// Has the upkeep that only makes search quick wait, rather than leave the disk fewer free `bytes`.
+    pub fn leave_free(&mut self, bytes: u64) {
+        self.left_free = Some(bytes);
     }
 
     fn spare_bytes(&self) -> u64 {
-        self.owners_room.map_or(u64::MAX, |room| self.store.spare_bytes(room))
+        self.left_free.map_or(u64::MAX, |left| self.store.free_bytes().saturating_sub(left))
     }
 
     /// A rebuild writes all its leaves before it frees the old ones.
+    fn rebuild_bytes(&self) -> u64 {
+        self.store.leaf_bytes().max(self.too_few_for_rebuild) / 4 * 5
+    }
+
     fn has_room_for_rebuild(&self) -> bool {
-        self.spare_bytes() > self.store.leaf_bytes().max(self.too_few_for_rebuild) / 4 * 5
+        self.spare_bytes() > self.rebuild_bytes()
+    }
+
+    /// The room that such upkeep needs next, beside what it leaves free.
+    pub fn awaited_bytes(&self) -> u64 {
+        let Snapshot { records, search_index, .. } = &self.last;
+        let rebuilds = self.maintenance.is_rebuilding();
+        if !rebuilds && search_index.needs_rebuild(records) {
+            return self.rebuild_bytes() + 1;
+        }
+        let is_due = rebuilds
+            || self.store.has_blobs_on_heap()
+            || records.lacks_field_index()
+            || records.needs_conversion();
+        if is_due { STEP_ROOM_BYTES } else { 0 }
+    }
+
+    /// What it takes of the disk, apart from its reserve.
+    pub fn size(&self) -> Size {
+        let (live, garbage) = self.store.live_and_garbage_bytes();
+        let dead: u64 = self.last.records.dead_bytes().iter().map(|&(_, bytes)| bytes).sum();
+        Size { live_bytes: live.saturating_sub(dead), garbage_bytes: garbage + dead }
+    }
+
+    /// One short step of only the upkeep that frees disk. Returns false if there was none.
+    pub fn reclaim(&mut self) -> Result<bool> {
+        let left_free = self.left_free.replace(u64::MAX);
+        let frees = |it: &Task| matches!(it, Task::Compact | Task::MaintainLeaves | Task::Purge);
+        let tasks = Vec::from_iter(self.due_tasks().filter(frees));
+        let outcome = self.run_first_with_room(tasks.iter().copied());
+        self.left_free = left_free;
+        outcome.map(|()| !tasks.is_empty())
     }
 
     /// Whether [`Index::maintain`] has anything to do.
@@ -248,8 +295,12 @@ impl Index {
             self.outline(outlining::Step::Drop);
             return Ok(());
         }
+        self.run_first_with_room(self.due_tasks())
+    }
+
+    fn run_first_with_room(&mut self, tasks: impl Iterator<Item = Task>) -> Result<()> {
         let mut outcome = Ok(());
-        for task in self.due_tasks() {
+        for task in tasks {
             let room = self.store.room()?;
             if self.room_needed.get(&task).is_some_and(|&needed| room < needed) {
                 outcome = Err(io::Error::from(ErrorKind::StorageFull).into());

@@ -17,6 +17,7 @@ pub const MAX_FILE_BYTES: usize = 32 << 20;
 /// The most bytes of a file in one reply to a tablet. A node holds them until they are sent.
 pub const PIECE_BYTES: u64 = 256 << 10;
 /// On the confirmation of a file that the office has deleted by name. The cloud has not kept it.
+/// It is also on the reply to a request for no bytes of such a file.
 pub const DROPPED_HEADER: &str = "cellsync-file-dropped";
 
 /// The BLAKE3 hash of a file's bytes. As text it is 64 hexadecimal digits.

@@ -45,7 +45,7 @@ fn record_bytes(table: &Table) -> usize {
 }
 
 /// It is a power of two, so that it stays the same from one version to the next.
-fn batch_len(table: &Table) -> usize {
+pub(crate) fn batch_len(table: &Table) -> usize {
     1 << (BATCH_BYTES / record_bytes(table)).clamp(1, MAX_FETCH_RECORDS).ilog2()
 }
 
@@ -95,6 +95,19 @@ pub(crate) fn of_records(
         let name =
             (is_bulk && spans <= CACHEABLE_SPANS).then(|| records_name(&table.cells, &picks));
         Batch { records: count(&picks), name, resource: Resource::Records { version, picks } }
+    })
+}
+
+/// Requests of at most `len` records, for a disk that has no room for the usual ones.
+pub(crate) fn of_few_records(
+    version: u64,
+    picks: &[Pick],
+    len: usize,
+) -> impl Iterator<Item = Batch> {
+    cut(picks, len).map(move |picks| Batch {
+        records: count(&picks),
+        name: None,
+        resource: Resource::Records { version, picks },
     })
 }
 

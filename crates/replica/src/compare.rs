@@ -67,7 +67,7 @@ impl Claims {
 #[derive(Debug)]
 pub(crate) struct Placement {
     /// By cell.
-    differs: Vec<bool>,
+    pub differs: Vec<bool>,
     /// Whether the snapshot has any records in those cells.
     holds_any: bool,
     /// Those of them that could be read.
@@ -101,6 +101,11 @@ impl Placement {
     /// Whether the target lacks any of the snapshot's records.
     pub fn drops_any(&self) -> bool {
         self.held.cells.contains(&None) || !self.emptied.is_empty()
+    }
+
+    /// How many of the records of earlier downloads the target has.
+    pub fn spare_count(&self) -> usize {
+        self.spare.cells.iter().flatten().count()
     }
 
     /// The cell that a record of the snapshot belongs in, or none if the target doesn't have it.

@@ -20,6 +20,9 @@ pub enum Error {
     /// The result wasn't the target: begin [`crate::Replica::pending`] if there is one, or poll.
     #[error("the downloaded changes don't lead to the cloud's manifest")]
     Mismatch,
+    /// The step doesn't fit its [`crate::Room`], and was thrown away: [`crate::Replica::abandon`] it.
+    #[error("region {0} doesn't fit on the disk beside the room kept for captures")]
+    TooLarge(String),
     /// The index or its disk failed.
     #[error(transparent)]
     Index(#[from] cellsync_index::Error),

@@ -1,22 +1,23 @@
 //! An index, and the manifest that it holds.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Index, LeanSnapshot, OwnersRoom, Snapshot};
+use cellsync_index::{Index, LeanSnapshot, Size, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::bad_copy::BadCopy;
 use crate::download::{Content, First, Progress};
 use crate::first::FirstPart;
-use crate::staging::Staging;
+use crate::forecast::{Claim, Lessons};
+use crate::staging::{STAGING_DIR, Staging, give_up_staged};
 use crate::{Download, Error, Part, Result, apply};
 
 const INDEX_DIR: &str = "index";
-const STAGING_DIR: &str = "staging";
 /// The first byte of a note.
 const NOTE_FORMAT: u8 = 1;
 /// A smaller pack is cheaper to download again after a restart than to remember by a commit.
@@ -41,6 +42,9 @@ struct Note {
     /// The version that the last part led to. It follows the rest, as earlier releases lack it.
     #[serde(skip)]
     records_version: u64,
+    /// It comes last of all.
+    #[serde(skip)]
+    claim: Claim,
 }
 
 impl Note {
@@ -58,15 +62,17 @@ impl Note {
         let manifest = note.manifest.as_ref().or(note.pending.as_ref().map(|step| &step.target));
         let assumed = manifest.map_or(0, |manifest| manifest.version);
         let (records_version, rest) = postcard::take_from_bytes(rest).unwrap_or((assumed, &[]));
-        if let Some(step) = note.pending.as_mut().filter(|_| !rest.is_empty()) {
-            step.first = postcard::from_bytes(rest)?;
+        let (first, rest) =
+            if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest)? };
+        if let Some(step) = &mut note.pending {
+            step.first = first;
         }
-        Ok(Note { records_version, ..note })
+        Ok(Note { records_version, claim: postcard::from_bytes(rest).unwrap_or_default(), ..note })
     }
 
     fn encode(&self) -> Vec<u8> {
         let first = self.pending.as_ref().and_then(|step| step.first.as_ref());
-        postcard::to_io(&(self, self.records_version, first), vec![NOTE_FORMAT])
+        postcard::to_io(&(self, self.records_version, first, self.claim), vec![NOTE_FORMAT])
             .expect("writing to memory can't fail")
     }
 
@@ -100,6 +106,7 @@ pub struct Replica {
     bad_copy: BadCopy,
     /// How many downloads have ended behind their first records.
     overtakings: u8,
+    lessons: Arc<Mutex<Lessons>>,
 }
 
 impl Replica {
@@ -115,6 +122,7 @@ impl Replica {
             note,
             bad_copy: BadCopy::default(),
             overtakings: 0,
+            lessons: Arc::default(),
         })
     }
 
@@ -191,6 +199,7 @@ impl Replica {
     /// A comparison fails as on a full disk if the records that it lacks take over `most_bytes`.
     pub fn begin_in_memory(&mut self, step: Step, most_bytes: u64) -> Result<Download> {
         self.check_direction(&step)?;
+        give_up_staged(&*self.disk, &self.dir);
         Ok(Download { most_bytes, ..self.stage_on(MemoryDisk::new(0), step)? })
     }
 
@@ -223,6 +232,11 @@ impl Replica {
             arrived: Arc::default(),
             first,
             most_bytes: u64::MAX,
+            room: None,
+            record_size: Arc::new(
+                self.note.claim.record_size.map_or_else(OnceLock::new, OnceLock::from),
+            ),
+            lessons: self.lessons.clone(),
         })
     }
 
@@ -231,7 +245,7 @@ impl Replica {
         download.first.begin(&self.index.snapshot(), later, &download.staging);
     }
 
-    /// Commits a part. Only the last changes the manifest.
+    /// Commits a part. Only the last brings a manifest, and any other gives up the one that was held.
     pub fn install(&mut self, part: Part) -> Result<()> {
         let outcome = match self.commit(&part) {
             Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part),
@@ -251,15 +265,19 @@ impl Replica {
                 let is_pack = matches!(part.step.route, Route::Pack { .. });
                 let retry = is_pack && part.from == self.version();
                 self.note.pending = retry.then_some(Step { route: Route::Compare, ..part.step });
-                part.staging.clear()?;
-                part.staging.spares.retain(&[])?;
+                part.staging.clear_with_spares()?;
                 if !is_pack {
                     // Damage that nothing has found yet would spoil every later comparison too.
                     self.check_all()?;
                 }
                 Err(Error::Mismatch)
             }
-            Err(error) => Err(error),
+            Err(error) => {
+                if matches!(&error, Error::Index(it) if it.is_disk_full()) {
+                    self.lessons.lock().note_full_disk(part.passing_bytes);
+                }
+                Err(error)
+            }
         }
     }
 
@@ -267,8 +285,10 @@ impl Replica {
         if part.from != self.version() {
             return Err(Error::Mismatch);
         }
-        if let Content::First(first) = &part.content {
-            return self.commit_first_records(&part.step, first);
+        match &part.content {
+            Content::First(first) => return self.commit_first_records(&part.step, first),
+            Content::Sample(sample) => return sample.measure(self.index.snapshot().anchors()),
+            _ => {}
         }
         let Manifest { epoch, version: records_version, .. } = part.step.target;
         let epoch = if part.ahead.is_empty() { epoch } else { self.epoch_with(epoch) };
@@ -278,7 +298,7 @@ impl Replica {
             change.allow_reserve();
         }
         match &part.content {
-            Content::Nothing | Content::First(_) => {}
+            Content::Nothing | Content::First(_) | Content::Sample(_) => {}
             Content::Pack(bytes) => {
                 apply::pack(&change.base(), &mut change, &mut note.cell_versions, &open(bytes)?)?
             }
@@ -292,9 +312,14 @@ impl Replica {
         if part.is_last() {
             note.manifest = Some(part.step.target.clone());
             note.pending = None;
+            note.claim = Claim { own_bytes: note.claim.own_bytes, ..Claim::default() };
             if !note.describes(change.cells(), change.anchors()) {
                 return Err(Error::Mismatch);
             }
+        } else {
+            note.manifest = None;
+            note.claim.granted_bytes = note.claim.granted_bytes.or(part.final_bytes);
+            note.claim.record_size = part.record_size;
         }
         change.commit(&note.encode())?;
         self.index.set_loading(note.manifest.is_none());
@@ -337,9 +362,29 @@ impl Replica {
         self.note.pending = None;
     }
 
-    /// See [`Index::leave_room`].
-    pub fn leave_room(&mut self, room: OwnersRoom) {
-        self.index.leave_room(room);
+    /// See [`Index::leave_free`].
+    pub fn leave_free(&mut self, bytes: u64) {
+        self.index.leave_free(bytes);
+    }
+
+    /// See [`Index::awaited_bytes`]. A first download has no such upkeep.
+    pub fn awaited_bytes(&self) -> u64 {
+        if self.note.manifest.is_some() { self.index.awaited_bytes() } else { 0 }
+    }
+
+    /// See [`Index::size`].
+    pub fn size(&self) -> Size {
+        self.index.size()
+    }
+
+    /// Its claim on the disk. The next commit saves any change.
+    pub fn claim(&mut self) -> &mut Claim {
+        &mut self.note.claim
+    }
+
+    /// See [`Index::reclaim`].
+    pub fn reclaim(&mut self) -> Result<bool> {
+        Ok(self.index.reclaim()?)
     }
 
     /// Whether [`Replica::maintain`] has anything to do.

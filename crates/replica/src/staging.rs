@@ -16,6 +16,9 @@ use crate::bad_copy::BadCopy;
 use crate::spare::{SPARE_DIR, Spares};
 use crate::{Error, Result, Source};
 
+/// The folder's name, in a replica's.
+pub(crate) const STAGING_DIR: &str = "staging";
+
 /// Is told how many bytes of an envelope are here, and of how many.
 type Watcher<'a> = dyn Fn(u64, u64) + Sync + 'a;
 
@@ -199,6 +202,12 @@ impl Staging {
         self.dir.join(format!("{}{}", self.prefix, Digest::of_value(resource)))
     }
 
+    /// Frees the space of all that has been downloaded, for earlier steps too.
+    pub fn clear_with_spares(&self) -> Result<()> {
+        self.clear()?;
+        self.spares.retain(&[])
+    }
+
     /// Frees the space of all that has been downloaded.
     pub fn clear(&self) -> Result<()> {
         let names = if_usable(self.disk.list(&self.dir))?.unwrap_or_default();
@@ -207,6 +216,25 @@ impl Staging {
         }
         Ok(())
     }
+}
+
+/// The files of every step, and the spare ones, in the folder of a `replica`.
+fn staged_files(disk: &dyn Disk, replica: &Path) -> Vec<PathBuf> {
+    let inside = |dir: PathBuf| {
+        disk.list(&dir).unwrap_or_default().into_iter().map(move |name| dir.join(name))
+    };
+    inside(replica.join(STAGING_DIR)).flat_map(inside).collect()
+}
+
+/// What the downloads in the folder of a `replica` take, as far as the disk says.
+pub fn staged_bytes(disk: &dyn Disk, replica: &Path) -> u64 {
+    staged_files(disk, replica).iter().flat_map(|path| disk.open(path)?.size()).sum()
+}
+
+/// Removes those downloads. Their space is free once no [`crate::Download`] maps them.
+pub fn give_up_staged(disk: &dyn Disk, replica: &Path) {
+    // What won't go only takes space.
+    staged_files(disk, replica).iter().for_each(|path| _ = files::remove(disk, path));
 }
 
 /// Whether a staged file must be thrown away after `error`, as one with an unreadable sector must.

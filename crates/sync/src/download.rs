@@ -139,6 +139,7 @@ impl<T: Tablet> Syncer<T> {
             // Only an ordinary poll clears what another sync has reported.
             if is_damaged
                 || (was_pending && is_drained())
+                || (poll.health.pending_files.is_some() && !self.tablet.has_unsent_files())
                 || region.needs_settling()
                 || self.has_download_error(region)
             {
@@ -258,7 +259,7 @@ impl<T: Tablet> Syncer<T> {
         held: Option<HeldReply<T::Region>>,
     ) -> Attempt<Outcome> {
         if let Some((step, download)) = turn.lane().work.remove(region.name())
-            && !region.should_begin_again()
+            && !region.should_begin_again(&download)
         {
             self.take_step(turn, region, step, Some(download)).await?;
             return Ok(Outcome::default());
@@ -368,6 +369,10 @@ impl<T: Tablet> Syncer<T> {
                     // Only a poll that names no version gets the filter of the first records.
                     return Ok(Outcome::default());
                 }
+                let Some(step) = self.step_that_fits(turn, region, cursor, step, head).await?
+                else {
+                    return Ok(Outcome { must_wait: true, ..Outcome::default() });
+                };
                 let goal = self.goal(&**region).map_or(head, |goal| goal.min(head));
                 self.goals.lock().insert(region.name().clone(), goal);
                 let reaches_head = step.target.version >= head;
@@ -401,6 +406,39 @@ impl<T: Tablet> Syncer<T> {
         }
         let head = Some(Head { version: head, named_ms });
         Ok(Outcome { head, in_step: is_in_step.then_some(settings), must_wait: false })
+    }
+
+    /// The same step, or a comparison with the `head` if the disk is too tight for its pack. The
+    /// versions between may be larger than the head is. There is none if the cloud has none ready.
+    async fn step_that_fits(
+        &self,
+        turn: &mut Turn<T::Region>,
+        region: &Arc<T::Region>,
+        cursor: &Cursor,
+        step: Step,
+        head: u64,
+    ) -> Attempt<Option<Step>> {
+        let pack = step.clone();
+        if !matches!(step.route, Route::Pack { .. })
+            || !self.offload_in(turn, region, move |_, region| region.should_compare(&pack)).await
+        {
+            return Ok(Some(step));
+        }
+        let is_assigned = self.tablet.regions().assigned().iter().any(|it| Arc::ptr_eq(it, region));
+        if step.target.version >= head || !is_assigned {
+            return Ok(Some(Step { route: Route::Compare, ..step }));
+        }
+        // Only a poll that names no version is told the newest manifest.
+        let unversioned = Cursor { manifest: None, ..cursor.clone() };
+        let poll = self.poll_from(region, &unversioned, &turn.budget).await?;
+        let answer = Box::pin(self.poll(region, &poll, PollKind::Plain, &turn.budget)).await?;
+        // The next poll tells the cloud again what the device holds.
+        self.polled_at.lock().remove(region.name());
+        let Answer::Reply(reply) = answer else { return Ok(None) };
+        Ok(match cursor.decide(reply.head, reply.next)? {
+            Decision::Step(newest) => Some(Step { first: None, ..newest }),
+            _ => None,
+        })
     }
 
     async fn reassign(

@@ -199,6 +199,7 @@ impl From<cellsync_replica::Error> for Failure {
             Gone => Failure::Gone,
             Wire(error) => error.into(),
             Mismatch => Failure::Mismatch,
+            error @ TooLarge(_) => Failure::Local(error.into()),
             Index(error) => Failure::Local(error.into()),
         }
     }

@@ -39,7 +39,9 @@ mod witnesses;
 
 pub use decide::Cursor;
 pub use error::{Error, LocalError};
-pub use files::{Arrival, FileFolder, FileQueue, FileQueues, FileSyncError, FileSyncer, Outgoing};
+pub use files::{
+    Arrival, FileFolder, FileQueue, FileQueues, FileSyncError, FileSyncer, Outgoing, Wanted,
+};
 pub use findings::{Findings, RecordedDates};
 pub use https::HttpTransport;
 pub use session::{Progress, SyncOptions, Watcher};

@@ -22,7 +22,7 @@ use crate::{Contact, Error, Region, Syncer, Tablet, Traffic};
 /// The least time between two calls of a watcher.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 /// The most that a sync waits at its end to tell the cloud how far it has got.
-const LAST_POLL_TIME: Duration = Duration::from_secs(1);
+pub(crate) const LAST_POLL_TIME: Duration = Duration::from_secs(1);
 /// The least budget on which a sync must get somewhere.
 const LEAST_BUDGET_BYTES: u64 = 10_000;
 

@@ -125,6 +125,11 @@ pub trait Tablet: Send + Sync + 'static {
     /// What each poll reports. The sync fills in the download.
     fn health(&self) -> Result<Health, LocalError>;
 
+    /// Whether that would count any files. Quick.
+    fn has_unsent_files(&self) -> bool {
+        false
+    }
+
     /// Takes the cloud's word on which regions are the device's. It keeps the others as former ones,
     /// and with `drop_first` lets go of their records at once.
     fn assign(&self, names: &[String], drop_first: bool) -> Result<(), LocalError>;
@@ -243,11 +248,16 @@ pub trait Region: Send + Sync + 'static {
     /// Learns from a poll whether the region holds its captures. Quick.
     fn note_mode(&self, _holds_captures: bool) {}
 
+    /// Whether its disk is too tight for this step's pack, so that it should compare instead.
+    fn should_compare(&self, _step: &Step) -> bool {
+        false
+    }
+
     /// Starts a step, or takes it up again after a restart.
     fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download>;
 
     /// Whether the step that is between two turns should rather begin again. Quick.
-    fn should_begin_again(&self) -> bool {
+    fn should_begin_again(&self, _download: &Self::Download) -> bool {
         false
     }
 

@@ -38,6 +38,11 @@ impl RegionFiles<'_> {
         Ok(Found { files: self, top: self.top(name).await?.known()? })
     }
 
+    /// Whether the office has deleted a file by name.
+    pub async fn is_deleted(&self, name: FileName) -> Result<bool> {
+        Ok(self.top(name).await?.mark.state == State::Deleted)
+    }
+
     /// A shared file's length, and up to `limit` of its bytes from `offset` on. Its reader checks them.
     pub async fn piece(
         &self,

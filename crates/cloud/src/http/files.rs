@@ -375,12 +375,19 @@ pub(super) async fn piece(
         return Err(too_busy());
     }
     let found = files.piece(name, offset, limit).await.map_err(store_failed)?;
+    // A tablet asks for no bytes of a file that it has.
+    let is_deleted =
+        limit == 0 && found.is_none() && files.is_deleted(name).await.map_err(store_failed)?;
     let (file_bytes, bytes) = found.unzip();
     let bytes = bytes.unwrap_or_default();
     let bytes = store.downloads.hold(device, &region, Digest::of(&bytes), bytes);
     let bytes = bytes.ok_or_else(too_busy)?;
-    Ok(answer(&asked, |nonce| {
+    let mut reply = answer(&asked, |nonce| {
         let parts = [PieceHead { file_bytes }.seal(nonce).into(), bytes];
         Body::from_stream(stream::iter(parts).map(Ok::<_, Infallible>))
-    }))
+    });
+    if is_deleted {
+        reply.headers_mut().insert(DROPPED_HEADER, HeaderValue::from_static("1"));
+    }
+    Ok(reply)
 }

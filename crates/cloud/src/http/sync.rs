@@ -192,13 +192,15 @@ async fn advise(
         if poll.holds.is_some() {
             note_move(cloud, access, |control| control.arrival(name, region)).await;
         }
-        let v2::Health { pending, free_bytes, build, last_error, download } = poll.health;
+        let v2::Health { pending, free_bytes, build, last_error, download, pending_files } =
+            poll.health;
         let report = Report {
             at: cloud.context.now(),
             holds: poll.holds.map(|held| held.version),
             in_step: next == Next::InStep,
             forked: next == Next::Forked,
             download,
+            pending_files,
             health: v1::Health { pending, free_bytes, build, last_error },
         };
         cloud.health.record(name, region, report);

@@ -46,7 +46,15 @@ pub(super) async fn refuse_poll(
     check_rate(&cloud, &access.device)?;
     if access.enrolment().reads(&region) {
         let (at, holds) = (cloud.context.now(), holds.map(|held| held.version));
-        let report = Report { at, holds, in_step: false, forked: false, health, download: None };
+        let report = Report {
+            at,
+            holds,
+            in_step: false,
+            forked: false,
+            health,
+            download: None,
+            pending_files: None,
+        };
         cloud.health.record(&access.device, &region, report);
     }
     Err(refusal())

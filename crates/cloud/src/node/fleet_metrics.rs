@@ -84,6 +84,7 @@ impl Cloud {
             for (family, value) in [
                 (&metrics.longest_download_bytes, device.backlog_bytes),
                 (&metrics.most_pending_writes, device.pending),
+                (&metrics.most_pending_files, device.pending_files),
             ] {
                 let most = family.get_or_create_owned(&labels);
                 most.set(most.get().max(value.unwrap_or(0).try_into().unwrap_or(i64::MAX)));

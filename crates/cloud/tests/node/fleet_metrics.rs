@@ -25,7 +25,7 @@ async fn one_node_reports_the_tablets_that_are_behind_failing_or_short_of_space(
     let sound = Health { free_bytes: 1 << 30, ..Health::default() };
     for (name, health) in [
         ("behind", Health { pending: 7000, ..sound.clone() }),
-        ("also-behind", Health { pending: 5, ..sound.clone() }),
+        ("also-behind", Health { pending_files: Some(5), ..sound.clone() }),
         ("failing", Health { last_error: Some("a bad sector".into()), ..sound.clone() }),
         ("full", Health { free_bytes: 1, ..sound }),
     ] {
@@ -37,6 +37,7 @@ async fn one_node_reports_the_tablets_that_are_behind_failing_or_short_of_space(
         assert_eq!(scraped(&nodes, &format!("tablets{{condition={condition:?}}}")).await, [count]);
     }
     assert_eq!(scraped(&nodes, r#"most_pending_writes{region="north"}"#).await, [7000]);
+    assert_eq!(scraped(&nodes, r#"most_pending_files{region="north"}"#).await, [5]);
     assert!(matches!(
         scraped(&nodes, r#"longest_download_bytes{region="north"}"#).await[..],
         [(1..)]

@@ -3,7 +3,10 @@
 //! An empty folder holds nothing, so opening a log or an index mustn't fail because a full disk has no
 //! room for one. Such a folder is *postponed*: it reads as empty, and is made with its first file.
 
-pub mod spare_names;
+mod budget;
+mod downloads;
+mod reserve;
+mod spare_names;
 mod unusable;
 
 use std::collections::BTreeSet;
@@ -16,6 +19,8 @@ use cellsync_host::files::is_unusable;
 use cellsync_host::{Disk, File, Lock, is_unreadable};
 use parking_lot::Mutex;
 
+pub use budget::{Claim, Claimant, DiskBudget, MEASURED_CAPTURES};
+pub use downloads::KeptDownload;
 pub use unusable::remove_discarded;
 
 use self::unusable::DISCARDED;
@@ -157,6 +162,10 @@ impl Disk for DeviceDisk {
             (Err(error), Some(above)) if self.is_postponed(dir, &error) => self.free_bytes(above),
             (outcome, _) => outcome,
         }
+    }
+
+    fn free_names(&self, dir: &Path) -> io::Result<u64> {
+        self.disk.free_names(dir)
     }
 
     fn cache_bytes(&self) -> u64 {

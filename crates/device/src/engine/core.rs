@@ -20,6 +20,7 @@ use super::upkeep::{self, TableUpkeep};
 use super::{status, uploads, wipe};
 use crate::Status;
 use crate::context::Context;
+use crate::disk::MEASURED_CAPTURES;
 use crate::double_write::DoubleWriteFile;
 use crate::file_folder::Files;
 use crate::identity::Identity;
@@ -33,7 +34,7 @@ pub struct Core {
     pub regions: ArcSwap<Regions<Region>>,
     pub identity: Mutex<(DoubleWriteFile, Identity)>,
     pub saved: StateFile,
-    pub files: Files,
+    pub files: Arc<Files>,
     /// Held to read from an add's choice of its region until it is in the table. Held to write by
     /// whatever no add may be under way for: a delete, a lift, or a change of the first region.
     pub writing: RwLock<()>,
@@ -73,6 +74,14 @@ impl Core {
         regions.former().iter().filter(|it| !it.has_left()).try_for_each(|region| region.leave())
     }
 
+    /// The same for a device that must no longer read them. Nothing says which region a cached file is of.
+    fn drop_former(&self) -> crate::Result<()> {
+        let has_any = self.regions.load().former().iter().any(|region| !region.has_left());
+        // It comes first, as the cloud's order is obeyed only until they are left.
+        let emptied = if has_any { self.files.empty_cache() } else { Ok(()) };
+        self.leave_former().and(emptied)
+    }
+
     /// The largest of the spaces that the replicas hold back.
     pub fn replica_reserve(&self) -> ReserveHandle {
         let regions = self.regions.load();
@@ -85,6 +94,16 @@ impl Core {
         self.context.save_journal(&self.replica_reserve())
     }
 
+    /// Tells the disk's budget how large the latest captures are.
+    pub fn measure_captures(&self) {
+        let table = self.context.table.lock();
+        let latest = table.homes().flat_map(|(_, home)| {
+            let slots = home.adds.all().iter().rev().take(MEASURED_CAPTURES);
+            slots.map(|slot| slot.location.bytes()).filter(|&bytes| bytes > 0)
+        });
+        self.context.budget.note_captures(latest);
+    }
+
     /// Shows searches what has changed in the table.
     pub fn show_news(&self) {
         self.regions.load().all.iter().for_each(|region| drop(region.shown_state()));
@@ -95,7 +114,7 @@ impl Core {
         self.regions.load().all.iter().try_for_each(|region| region.prepare_to_close())?;
         self.context.table.lock().heard.hurry();
         self.save_journal()?;
-        self.saved.save(&self.context.reserve)
+        self.saved.save(&self.context.budget)
     }
 }
 
@@ -208,9 +227,14 @@ impl Tablet for Core {
     }
 
     fn health(&self) -> Result<Health, LocalError> {
-        let Status { pending, last_error, .. } = status::status(self);
-        let (free_bytes, build) = (self.context.reserve.free_bytes()?, env!("CARGO_PKG_VERSION"));
-        Ok(Health { pending, free_bytes, build: build.into(), last_error, download: None })
+        let Status { pending, pending_files, last_error, .. } = status::status(self);
+        let (free_bytes, build) = (self.context.budget.free_bytes()?, env!("CARGO_PKG_VERSION"));
+        let (build, pending_files) = (build.into(), Some(pending_files).filter(|&it| it > 0));
+        Ok(Health { pending, free_bytes, build, last_error, download: None, pending_files })
+    }
+
+    fn has_unsent_files(&self) -> bool {
+        self.files.queues.outgoing.lock().count() > 0
     }
 
     fn assign(&self, names: &[String], drop_first: bool) -> Result<(), LocalError> {
@@ -220,7 +244,7 @@ impl Tablet for Core {
         names.iter().try_for_each(|name| Region::make_folder(context, name))?;
         let mut assigned = identity.clone();
         assigned.regions = names.to_vec();
-        context.reserve.retry_if_full(|| file.save(&assigned))?;
+        context.budget.retry_if_full(|| file.save(&assigned))?;
         *identity = assigned;
         context.table.lock().add_write_region(&names[0]);
         let mut all = regions.load().all.clone();
@@ -235,13 +259,14 @@ impl Tablet for Core {
         joined.inspect_err(|_| context.view.retain(is_kept))?;
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
+        all.iter().enumerate().for_each(|(at, region)| region.set_assigned(at < names.len()));
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
         regions.store(Arc::new(Regions::new(all, names.len())));
         self.show_news();
         drop(writes);
         context.upkeep_is_due.notify_one();
-        let left = if drop_first { self.leave_former() } else { Ok(()) };
+        let left = if drop_first { self.drop_former() } else { Ok(()) };
         self.reassigned.notify_waiters();
         Ok(left?)
     }

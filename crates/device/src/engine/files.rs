@@ -3,7 +3,7 @@
 use std::future::pending;
 
 use cellsync_protocol::files::FileName;
-use cellsync_sync::{Arrival, FileFolder, FileQueues, LocalError, Outgoing};
+use cellsync_sync::{Arrival, FileFolder, FileQueues, LocalError, Outgoing, Wanted};
 
 use super::{Core, Engine};
 use crate::saved_state::Access;
@@ -27,8 +27,9 @@ impl Engine {
     pub fn put_file(&self, bytes: &[u8]) -> Result<String> {
         self.check_has_cloud()?;
         let region = self.core.regions.load().all[0].name.clone();
-        let held_through = self.core.may_be_held_through(&region);
-        Ok(self.core.files.put(bytes, region, held_through)?.to_string())
+        self.core.measure_captures();
+        let mark = self.core.mark_of_holds(&region);
+        Ok(self.core.files.put(bytes, region, mark)?.to_string())
     }
 
     /// See [`crate::Device::file`].
@@ -59,6 +60,9 @@ impl Engine {
         let Some(files) = &self.file_syncer else { return self.sync(options).await };
         self.offload(|core| core.files.load().and_then(|()| core.files.load_outbox())).await?;
         files.sync(&options, |rest| async { Box::pin(self.sync(rest)).await.map(drop) }).await?;
+        if let Some(loss) = self.core.files.loss() {
+            return Err(Error::Damaged(loss));
+        }
         Ok(self.status())
     }
 
@@ -71,11 +75,13 @@ impl Engine {
 }
 
 impl Core {
-    /// The last of a region's captures that it may have held, which is `u64::MAX` while it holds them.
-    fn may_be_held_through(&self, region: &str) -> u64 {
+    /// It is `u64::MAX` while a region holds its captures, and after each such time another number.
+    fn mark_of_holds(&self, region: &str) -> u64 {
         let table = self.context.table.lock();
-        let home = table.homes().find(|(name, _)| &***name == region);
-        home.and_then(|(_, home)| home.facts.may_be_held_through).unwrap_or(0)
+        let Some((_, home)) = table.homes().find(|(name, _)| &***name == region) else { return 0 };
+        // Release 0.5.0 has marked its files with the first alone.
+        let last_held = home.facts.may_be_held_through.unwrap_or(0);
+        last_held.saturating_add(home.facts.ended_holds.unwrap_or(0))
     }
 
     fn is_wiped(&self) -> bool {
@@ -92,20 +98,24 @@ impl FileFolder for Core {
         self.files.regions_in_step.lock().contains(region)
     }
 
-    fn may_be_held(&self, (_, region, held_through): &Outgoing) -> bool {
-        *held_through == u64::MAX || *held_through != self.may_be_held_through(region)
+    fn may_be_held(&self, (_, region, mark): &Outgoing) -> bool {
+        *mark == u64::MAX || *mark != self.mark_of_holds(region)
     }
 
     fn read_outgoing(&self, file: &Outgoing) -> Result<Option<Vec<u8>>, LocalError> {
         Ok(self.files.read_to_send(file)?)
     }
 
-    fn confirm_file(&self, file: &Outgoing) -> Result<(), LocalError> {
-        Ok(self.files.confirm(file, || self.is_wiped())?)
+    fn confirm_file(&self, file: &Outgoing, has_deleted: bool) -> Result<(), LocalError> {
+        Ok(self.files.confirm(file, has_deleted, || self.is_wiped())?)
     }
 
-    fn prepare_piece(&self, name: FileName) -> Result<Option<u64>, LocalError> {
+    fn prepare_piece(&self, name: FileName) -> Result<Wanted, LocalError> {
         Ok(self.files.prepare_piece(name)?)
+    }
+
+    fn settle_cached(&self, name: FileName, is_deleted: bool) -> Result<(), LocalError> {
+        Ok(self.files.settle_cached(name, is_deleted)?)
     }
 
     fn write_piece(&self, name: FileName, offset: u64, bytes: &[u8]) -> Result<(), LocalError> {

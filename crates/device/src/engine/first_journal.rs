@@ -10,7 +10,7 @@ use crate::files::bytes_under;
 pub fn make_room(core: &Core) -> Result<()> {
     let (context, regions) = (&core.context, core.regions.load_full());
     let needed = context.journal.lock().lacking_bytes(&context.table);
-    let room = || context.reserve.most_to_spend(&core.replica_reserve());
+    let room = || context.budget.most_to_spend(&core.replica_reserve());
     // A capture that the log doesn't give is searched only in its index.
     let givers = Vec::from_iter(regions.all.iter().filter(|it| !it.state().adds().has_faults()));
     let size = |name: &str| bytes_under(&*context.host.disk, &context.folder.captures_index(name));
@@ -18,7 +18,7 @@ pub fn make_room(core: &Core) -> Result<()> {
         return Ok(());
     }
     for region in givers.into_iter().filter(|it| size(&it.name) > 0) {
-        if needed > room()?.max(context.reserve.free_bytes()?) {
+        if needed > room()?.max(context.budget.free_bytes()?) {
             tracing::warn!(
                 region = &*region.name,
                 "the index of captures makes room for the journal"

@@ -20,6 +20,7 @@ use super::upkeep::TableUpkeep;
 use super::{Core, wipe};
 use crate::context::{Context, Folder};
 use crate::disk::DeviceDisk;
+use crate::disk::DiskBudget;
 use crate::double_write::DoubleWriteFile;
 use crate::file_folder::Files;
 use crate::files::{if_found, if_writable};
@@ -27,7 +28,6 @@ use crate::identity::Identity;
 use crate::journal::Journal;
 use crate::log::Stream;
 use crate::region::{Region, log_of};
-use crate::reserve::DiskReserve;
 use crate::saved_state::StateFile;
 use crate::stopwatch::SteadyClock;
 use crate::{Error, Options, Result, upgrade};
@@ -50,7 +50,7 @@ pub fn space_of(collection: &Collection) -> Result<Space> {
 fn make_captures_folder(
     host: &Host,
     folder: &Folder,
-    reserve: &DiskReserve,
+    budget: &DiskBudget,
     journal: &Journal,
 ) -> Result<()> {
     let make = || {
@@ -60,7 +60,7 @@ fn make_captures_folder(
         journal.create()
     };
     // Searches can't wait for room, and no add is taken without it.
-    if_writable(reserve.retry_if_full(make))
+    if_writable(budget.retry_if_full(make))
 }
 
 /// Opens a device's folder, or creates it.
@@ -86,17 +86,18 @@ pub fn open(
     let (mut file, stored) = DoubleWriteFile::open(host.disk.clone(), dir, IDENTITY)?;
     file.check_readable()?;
     let (space, identity) = resolve(stored.clone())?;
-    let reserve = DiskReserve::open(host.disk.clone(), dir, options.tuning.reserve_bytes)?;
+    let (margin, dim) = (options.tuning.reserve_bytes, identity.collection.dim);
+    let budget = DiskBudget::open(host.disk.clone(), dir, margin, dim)?;
     let saved = StateFile::open(&host, dir)?;
     let has_new_token = stored.as_ref().is_some_and(|stored| stored.token != identity.token);
     if has_new_token {
-        saved.note_new_token(&reserve)?;
+        saved.note_new_token(&budget)?;
     }
     let Recalled { journal, mut table, regions: names, is_new, is_rebuilt, is_converted, .. } =
         recall(&host, &folder, &identity, false)?;
     // An earlier release refuses the identity as this one saves it, and so leaves the journal alone.
     if stored.as_ref() != Some(&identity) || !file.copies_agree() || is_converted {
-        match reserve.retry_if_full(|| file.save(&identity)) {
+        match budget.retry_if_full(|| file.save(&identity)) {
             // A second copy or a new token's regions can wait for room, and searches can't.
             // But the copy that was read may be all that a failed open left, and never synced.
             Err(error) if error.is_unwritable() && stored.is_some() => file.make_durable()?,
@@ -105,7 +106,7 @@ pub fn open(
     }
 
     if is_new {
-        make_captures_folder(&host, &folder, &reserve, &journal)?;
+        make_captures_folder(&host, &folder, &budget, &journal)?;
     }
     table.age_closed(host.clock.unix_ms(), options.tuning.retention);
     // A new token may name another first region.
@@ -134,7 +135,7 @@ pub fn open(
         journal: journal.into(),
         table: table.into(),
         view: Default::default(),
-        reserve,
+        budget,
         pool: pool.map(Arc::new).into(),
         wide_pool: Default::default(),
         has_computed: Default::default(),
@@ -146,9 +147,10 @@ pub fn open(
         Region::open(context.clone(), name, i < assigned).map(Arc::new)
     };
     let all: Vec<_> = names.iter().enumerate().map(open).collect::<Result<_>>()?;
-    let captures_room = all[0].captures_room().wanted_bytes;
+    let files = Arc::new(Files::open(context.clone(), plain_disk, options.file_cache_bytes));
+    context.budget.govern(&files);
     let core = Core {
-        files: Files::open(context.clone(), plain_disk, options.file_cache_bytes, captures_room),
+        files,
         table_upkeep: Mutex::new(TableUpkeep::new(&context.host)),
         context,
         regions: ArcSwap::from_pointee(Regions::new(all, assigned)),
@@ -168,6 +170,7 @@ pub fn open(
     };
     core.context.table.lock().finish_open(open_name, core.context.read_clocks(), is_rebuilt);
     core.show_news();
+    core.measure_captures();
     if is_converted || is_rebuilt {
         if_writable(first_journal::make_room(&core))?;
     }
@@ -183,7 +186,7 @@ pub fn open(
     match wipe::resume(&core) {
         // Searches already find nothing that it erases, and upkeep tries again.
         Err(error) => tracing::warn!(%error, "the wipe can't be finished yet"),
-        Ok(()) if has_new_token => core.saved.note_new_token(&core.context.reserve)?,
+        Ok(()) if has_new_token => core.saved.note_new_token(&core.context.budget)?,
         Ok(()) => {}
     }
     Ok(core)

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::{Core, Engine, status};
+use crate::disk::Claim;
 use crate::region::Region;
 use crate::saved_state::Access;
 use crate::table::{HomeFacts, Reread};
@@ -277,22 +278,31 @@ async fn install_bundle(
     watcher: Option<&Watcher>,
     stop: &CancellationToken,
 ) -> Result<cellsync_replica::Result<()>> {
-    let may_go_on =
-        || if stop.is_cancelled() { Err(Error::Cancelled) } else { core.context.reserve.admit(0) };
+    let may_go_on = || {
+        if stop.is_cancelled() {
+            Err(Error::Cancelled)
+        } else {
+            core.context.budget.admit(Claim::Download, 0)
+        }
+    };
     // Once it has begun, the next sync goes on with its comparison.
     may_go_on()?;
     let step = bundle.step();
-    let mut download = region.begin(step.clone())?;
+    let download = region.begin_if_room(step.clone())??;
     let tell_watcher = || watcher.inspect(|watcher| watcher(status::progress(core)));
     tell_watcher();
     loop {
         may_go_on()?;
-        let part = match download.next(bundle).await {
+        let part = match region.next_part(&download, bundle).await {
             Ok(part) => part,
+            Err(error @ cellsync_replica::Error::TooLarge(_)) => {
+                region.abandon();
+                return Err(error.into());
+            }
             Err(error) => return Ok(Err(error)),
         };
         let is_last = part.is_last();
-        let outcome = region.install(&step, part, has_receipts)?;
+        let outcome = region.install_if_room(&step, part, has_receipts)?;
         tell_watcher();
         if is_last || outcome.is_err() {
             return Ok(outcome);

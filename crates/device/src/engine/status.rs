@@ -11,11 +11,12 @@ pub fn status(core: &Core) -> Status {
     let (context, regions) = (&core.context, core.regions.load());
     let table = context.table.lock();
     let refused = Vec::from_iter(table.refusals().cloned());
-    let (pending, damage) = (table.pending(), table.damage());
+    let (pending, mut damage) = (table.pending(), table.damage());
     let conflicts = Vec::from_iter(table.conflicts().cloned());
     let overruled_writes = table.heard.overruled_writes;
     let clock_ahead_ms = table.clock_ahead_ms(context.host.clock.unix_ms());
     drop(table);
+    damage.extend(core.files.loss());
     let saved = core.saved.lock().clone();
     let wipe_error = core.wipe_error.lock().clone().filter(|_| saved.access == Access::Wiped);
     let wiped = saved.access == Access::Wiped && wipe_error.is_none();
@@ -27,7 +28,7 @@ pub fn status(core: &Core) -> Status {
     let in_step_ms = regions.assigned().iter().map(|region| saved.in_step_ms.get(&*region.name));
     let busy = regions.all.iter().any(|region| region.is_busy());
     let pending_files = core.files.queues.outgoing.lock().count() as u64;
-    let wanted_files = core.files.queues.wanted.lock().count() as u64;
+    let wanted_files = core.files.lacking_count() as u64;
     let view = context.view.load();
     let epochs = view.regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.1)));
     Status {

@@ -41,7 +41,7 @@ impl TableUpkeep {
     fn step(&mut self, Core { context, saved, .. }: &Core) -> bool {
         let (passed, retention) = (self.stopwatch.lap(&context.host), context.tuning.retention);
         saved.lock().unchecked_ms += passed.as_millis() as u64;
-        let (reading, is_short) = (context.read_clocks(), context.reserve.is_short());
+        let (reading, is_short) = (context.read_clocks(), context.budget.is_short());
         let mut table = context.table.lock();
         table.age(reading.calendar_ms, passed, retention);
         table.note_reading(reading);
@@ -78,6 +78,10 @@ pub fn maintain(core: &Core) -> Result<bool> {
         step
     };
     let mut outcome = wipe::resume(core);
+    core.measure_captures();
+    let awaited = regions.all.iter().map(|region| region.awaited_bytes()).max().unwrap_or(0);
+    // The status shows its error, which must not slow the rest. No region's name starts with a dot.
+    _ = note(".files".into(), core.files.load().and(context.budget.maintain(awaited)));
     let may_save = core.table_upkeep.lock().step(core);
     for region in &regions.all {
         outcome = outcome.and(note(region.name.clone(), region.maintain()));
@@ -85,17 +89,15 @@ pub fn maintain(core: &Core) -> Result<bool> {
     if may_save {
         outcome = outcome.and(note(Arc::default(), core.save_journal()));
     }
-    // The status shows its error, which must not slow the rest. No region's name starts with a dot.
-    _ = note(".files".into(), core.files.maintain());
     context.view.free_replaced();
     let log_bytes = regions.all.iter().map(|region| region.state().home().log_bytes()).max();
-    let refilled = context.reserve.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));
+    let refilled = context.budget.refill(context.tuning.segment_bytes.min(log_bytes.unwrap_or(0)));
     let is_busy = regions.all.iter().any(|region| region.is_busy());
     if !is_busy || outcome.is_err() {
         context.take_back_reserve();
     }
     outcome.and(refilled)?;
-    if !context.reserve.is_short() {
+    if !context.budget.is_short() {
         core.saved.save_if_due()?;
         let (file, identity) = &mut *identity.lock();
         if !file.copies_agree() {
@@ -139,6 +141,6 @@ pub fn scrub(core: &Core, bytes: u64) -> Result<bool> {
     saved.lock().unchecked_ms = 0;
     let (file, identity) = &mut *identity.lock();
     identity.scrubbed_ms = context.host.clock.unix_ms();
-    context.reserve.retry_if_full(|| file.save(identity))?;
+    context.budget.retry_if_full(|| file.save(identity))?;
     Ok(true)
 }

@@ -18,7 +18,7 @@ pub fn wipe(core: &Core) -> Result<()> {
     }
     let set_access = |access| {
         core.saved.lock().access = access;
-        core.saved.save(&core.context.reserve)
+        core.saved.save(&core.context.budget)
     };
     // An order that is only repeated must not make a wiped device say that it isn't.
     let is_repeat = core.saved.lock().access == Access::Wiped

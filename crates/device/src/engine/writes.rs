@@ -113,7 +113,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     // Even a delete of nothing must make sure that a failed add doesn't turn up later.
     let lender = core.replica_reserve();
     for region in &regions.all {
-        context.reserve.retry_borrowing(&lender, || region.cut_off_failed_adds())?;
+        context.budget.retry_borrowing(&lender, || region.cut_off_failed_adds())?;
     }
 
     let (mut table, mut seen) = (context.table.lock(), HashSet::new());
@@ -128,7 +128,7 @@ pub fn delete(core: &Core, ids: &[impl AsRef<str>]) -> Result<()> {
     let (stream, last) = (*core.delete_stream.lock(), table.last_delete());
     let entries = table.entries_of_deletes(stream, &deletes);
     drop(table);
-    let saved = context.reserve.retry_borrowing(&lender, || {
+    let saved = context.budget.retry_borrowing(&lender, || {
         // A snapshot between these two steps would leave the deletes out.
         let mut journal = context.journal.lock();
         let saved = journal.save(&context.table, &entries);

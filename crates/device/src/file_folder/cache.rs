@@ -2,23 +2,22 @@
 //!
 //! Nothing here needs to be durable but a wanted name and a wipe, as each read checks the hash.
 
-use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cellsync_host::File;
-use cellsync_host::files::{if_found, if_usable, open_or_replace, remove};
+use cellsync_host::files::{if_found, open_or_replace, remove};
 use cellsync_protocol::files::{FileName, MAX_FILE_BYTES, PIECE_BYTES};
-use cellsync_sync::Arrival;
+use cellsync_sync::{Arrival, Wanted};
 
-use super::{CACHE, Files, Reading, WANTED, read};
+use super::{CACHE, Files, Reading, WANTED, in_blocks, read};
+use crate::disk::Claim;
 use crate::{Error, Result};
 
 /// The most names that wait. Past that, those that would be asked for last are forgotten.
 pub const MAX_WANTED_FILES: usize = 10_000;
-/// A file counts as whole blocks of this size, as it does on the disk.
-const BLOCK_BYTES: u64 = 4 << 10;
 /// An eviction reads the whole folder, so it frees this part of the cache beyond what is needed.
 const SLACK_DIVISOR: u64 = 10;
 
@@ -36,16 +35,7 @@ impl Uses {
     }
 }
 
-fn in_blocks(bytes: u64) -> u64 {
-    bytes.next_multiple_of(BLOCK_BYTES)
-}
-
 impl Files {
-    fn size_of(&self, path: &Path) -> io::Result<Option<u64>> {
-        let size = self.disk.open_to_read(path).and_then(|file| file.size());
-        Ok(if_usable(if_found(size))?.flatten())
-    }
-
     /// A cached file's bytes. One that is damaged is dropped, and is wanted again.
     pub fn read_cached(&self, name: FileName) -> Result<Option<Vec<u8>>> {
         let path = self.path(CACHE, name);
@@ -74,25 +64,35 @@ impl Files {
 
     pub(super) fn load_wanted(&self) -> Result<()> {
         let names = self.names_in(WANTED)?;
+        if !names.is_empty() {
+            let cached = BTreeSet::from_iter(self.names_in(CACHE)?);
+            self.wanted_again.lock().extend(names.iter().filter(|name| cached.contains(name)));
+        }
         let mut queue = self.queues.wanted.lock();
         names.into_iter().for_each(|name| queue.push_back(name));
         Ok(())
     }
 
+    /// How many wanted files have yet to arrive.
+    pub fn lacking_count(&self) -> usize {
+        let all = self.queues.wanted.lock().count();
+        all.saturating_sub(self.wanted_again.lock().len())
+    }
+
     /// Durably wants those of `names` that the device lacks, in this order and before all others.
     pub fn want(&self, names: &[FileName]) -> Result<()> {
-        let (mut lacking, mut has_new, mut has_cached) = (Vec::new(), false, false);
+        let (mut lacking, mut new, mut cached) = (Vec::new(), 0, Vec::new());
         for &name in names {
             if self.size_of(&self.path(CACHE, name))?.is_some() {
                 self.uses.lock().note(name);
-                has_cached = true;
+                cached.push(name);
             } else if self.outgoing_named(name).is_none() {
-                has_new |= !self.queues.wanted.lock().contains(&name);
+                new += u64::from(!self.queues.wanted.lock().contains(&name));
                 lacking.push(name);
             }
         }
-        if has_new {
-            self.make_room(0, None)?;
+        if new > 0 {
+            self.context.budget.admit_files(Claim::CachedFile { keep: None }, 0, new)?;
             self.make_folder(WANTED)?;
         }
         self.create_parts(&lacking)?;
@@ -102,10 +102,47 @@ impl Files {
             self.disk.sync_dir(&self.root.join(WANTED))?;
         }
         // A cached file stands for its want, and a download doesn't sync that folder.
-        if has_cached {
+        if !cached.is_empty() {
             self.disk.sync_dir(&self.root.join(CACHE))?;
+            self.want_again(cached);
         }
         Ok(())
+    }
+
+    /// Has the cloud asked whether it has deleted these cached files, after all that are lacking.
+    fn want_again(&self, mut names: Vec<FileName>) {
+        let queue = self.queues.wanted.lock();
+        names.retain(|name| !queue.contains(name));
+        names.truncate(MAX_WANTED_FILES.saturating_sub(queue.count()));
+        drop(queue);
+        if names.is_empty() {
+            return;
+        }
+        // Nothing is evicted for them. Without an inode, a name is asked about only in this open.
+        if self.context.budget.has_names_for_files(names.len() as u64) {
+            _ = self.make_folder(WANTED).and_then(|()| self.create_parts(&names));
+        }
+        self.wanted_again.lock().extend(&names);
+        names.into_iter().for_each(|name| self.queues.wanted.lock().push_back(name));
+        self.queues.have_grown.notify_waiters();
+    }
+
+    /// Ends the wait for word on a cached file, and durably drops one that the office has deleted.
+    pub fn settle_cached(&self, name: FileName, is_deleted: bool) -> Result<()> {
+        let (mut cached, path) = (self.cached_bytes.lock(), self.path(CACHE, name));
+        match self.size_of(&path)? {
+            Some(bytes) if is_deleted => {
+                remove(&*self.disk, &path)?;
+                *cached = cached.map(|all| all.saturating_sub(in_blocks(bytes)));
+            }
+            Some(_) => {}
+            // It has been evicted meanwhile, or found damaged.
+            None if !is_deleted => return Ok(()),
+            None => return self.stop_wanting(name),
+        }
+        // Or a power loss could take both the copy and the want.
+        self.disk.sync_dir(&self.root.join(CACHE))?;
+        self.stop_wanting(name)
     }
 
     fn create_parts(&self, names: &[FileName]) -> Result<()> {
@@ -119,6 +156,7 @@ impl Files {
     }
 
     fn enqueue(&self, names: &[FileName]) -> Result<()> {
+        names.iter().for_each(|name| _ = self.wanted_again.lock().remove(name));
         let mut queue = self.queues.wanted.lock();
         names.iter().rev().for_each(|&name| queue.push_front(name));
         let excess = queue.count().saturating_sub(MAX_WANTED_FILES);
@@ -130,20 +168,20 @@ impl Files {
 
     fn stop_wanting(&self, name: FileName) -> Result<()> {
         self.queues.wanted.lock().remove(&name);
+        self.wanted_again.lock().remove(&name);
         Ok(remove(&*self.disk, &self.path(WANTED, name))?)
     }
 
-    pub fn prepare_piece(&self, name: FileName) -> Result<Option<u64>> {
-        // A depot may have copied it in meanwhile.
+    pub fn prepare_piece(&self, name: FileName) -> Result<Wanted> {
+        // It was wanted again, or a depot has copied it in meanwhile.
         if self.size_of(&self.path(CACHE, name))?.is_some() {
-            // Or a power loss could take both the copy and the want.
-            self.disk.sync_dir(&self.root.join(CACHE))?;
-            return self.stop_wanting(name).map(|()| None);
+            return Ok(Wanted::Cached);
         }
-        self.make_room(PIECE_BYTES, Some(name))?;
+        self.wanted_again.lock().remove(&name);
+        self.context.budget.admit_files(Claim::CachedFile { keep: Some(name) }, PIECE_BYTES, 0)?;
         match if_found(open_or_replace(&*self.disk, &self.path(WANTED, name)))? {
-            Some(part) => Ok(Some(part.size()?)),
-            None => self.stop_wanting(name).map(|()| None),
+            Some(part) => Ok(Wanted::From(part.size()?)),
+            None => self.stop_wanting(name).map(|()| Wanted::NoLonger),
         }
     }
 
@@ -210,7 +248,7 @@ impl Files {
         if size > self.cache_bytes {
             return Ok(());
         }
-        self.make_room(size, None)?;
+        self.context.budget.admit(Claim::CachedFile { keep: None }, size)?;
         let mut cached = self.cached_bytes.lock();
         if is_wiped() {
             return Ok(());
@@ -226,18 +264,33 @@ impl Files {
         *cached = cached.map(|cached| cached + bytes);
         match cached.is_some_and(|cached| cached <= self.cache_bytes) {
             true => Ok(()),
-            false => self.evict(cached, 0, Some(name)),
+            false => self.evict(cached, &|| true, Some(name)).map(drop),
         }
     }
 
-    /// Counts the cache anew, and evicts until it is within its limit and the disk admits `needed` bytes.
+    /// What can be evicted, as far as the disk says.
+    pub fn cached_bytes(&self) -> u64 {
+        let cached = &mut *self.cached_bytes.lock();
+        if cached.is_none() {
+            _ = self.evict(cached, &|| true, None);
+        }
+        cached.unwrap_or(0)
+    }
+
+    /// Evicts files, but for the one to `keep`, until that `is_enough`. Says whether it evicted any.
+    pub fn give_way(&self, is_enough: &dyn Fn() -> bool, keep: Option<FileName>) -> Result<bool> {
+        let cached = &mut *self.cached_bytes.lock();
+        Ok(*cached != Some(0) && self.evict(cached, is_enough, keep)?)
+    }
+
+    /// Counts the cache anew, and evicts until it is within its limit and that `is_enough`.
     /// Unfinished downloads go last, and stay wanted.
-    pub(super) fn evict(
+    fn evict(
         &self,
         cached: &mut Option<u64>,
-        needed: u64,
+        is_enough: &dyn Fn() -> bool,
         keep: Option<FileName>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let mut files = Vec::new();
         for folder in [CACHE, WANTED] {
             for name in self.names_in(folder)? {
@@ -247,10 +300,11 @@ impl Files {
             }
         }
         let total = cached.insert(files.iter().map(|&(.., bytes)| bytes).sum());
-        let is_over = |total| total > self.cache_bytes || self.admit(needed).is_err();
+        let is_over = |total| total > self.cache_bytes || !is_enough();
         if !is_over(*total) {
-            return Ok(());
+            return Ok(false);
         }
+        let before = *total;
         files.retain(|&(_, _, name, _)| Some(name) != keep);
         files.sort_unstable();
         let most = (*total).min(self.cache_bytes);
@@ -265,8 +319,19 @@ impl Files {
                 false => remove(&*self.disk, &self.path(CACHE, name))?,
             }
             self.uses.lock().last.remove(&name);
+            self.wanted_again.lock().remove(&name);
             *total -= bytes;
         }
+        Ok(*total < before)
+    }
+
+    /// Durably erases the cache, and what has arrived of the files that stay wanted.
+    pub fn empty_cache(&self) -> Result<()> {
+        let cached = &mut *self.cached_bytes.lock();
+        let again = std::mem::take(&mut *self.wanted_again.lock());
+        again.into_iter().try_for_each(|name| self.stop_wanting(name))?;
+        self.evict(cached, &|| false, None)?;
+        if_found(self.disk.sync_dir(&self.root.join(CACHE)))?;
         Ok(())
     }
 
@@ -275,6 +340,7 @@ impl Files {
         let mut cached = self.cached_bytes.lock();
         *self.queues.wanted.lock() = Default::default();
         (*self.uses.lock(), *cached) = Default::default();
+        self.wanted_again.lock().clear();
         self.made.lock().clear();
         if if_found(self.disk.list(&self.root))?.is_some() {
             remove(&*self.disk, &self.root.join(CACHE))?;

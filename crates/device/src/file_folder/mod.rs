@@ -25,8 +25,8 @@ use cellsync_sync::FileQueues;
 pub use outbox::verify;
 use parking_lot::Mutex;
 
+use crate::Result;
 use crate::context::Context;
-use crate::{Error, Result};
 
 pub use self::cache::MAX_WANTED_FILES;
 
@@ -34,6 +34,8 @@ const FILES: &str = "files";
 const OUT: &str = "out";
 const WANTED: &str = "wanted";
 const CACHE: &str = "cache";
+/// A file counts as whole blocks of this size, as it does on the disk.
+const BLOCK_BYTES: u64 = 4 << 10;
 
 #[derive(Debug)]
 pub struct Files {
@@ -42,18 +44,23 @@ pub struct Files {
     disk: Arc<dyn Disk>,
     root: PathBuf,
     cache_bytes: u64,
-    /// The free space that files leave to captures, beside the reserve.
-    captures_room: u64,
     pub queues: FileQueues,
     /// Whether the queues have been read from their folders.
     is_loaded: AtomicBool,
     /// The folders that this open has made durable.
     made: Mutex<BTreeSet<&'static str>>,
     /// Held through each change of `out`. Lock it before `cached_bytes`, and that before `made`.
-    outbox: Mutex<()>,
+    /// It says whether this open has made the [note](outbox) of unsent files durable.
+    outbox: Mutex<bool>,
+    /// What `out` takes, once that has been counted.
+    unsent_bytes: Mutex<Option<u64>>,
     /// What `cache` and `wanted` take, once that has been counted. Held through each change of `cache`.
     cached_bytes: Mutex<Option<u64>>,
     uses: Mutex<cache::Uses>,
+    /// The wanted names that are in the cache. They wait only for word of a delete.
+    wanted_again: Mutex<BTreeSet<FileName>>,
+    /// What is known of unsent files that have gone missing with their folder.
+    loss: Mutex<Option<String>>,
     /// The regions that have been in step since the open.
     pub regions_in_step: Mutex<BTreeSet<String>>,
 }
@@ -66,24 +73,21 @@ enum Reading {
 }
 
 impl Files {
-    pub fn open(
-        context: Arc<Context>,
-        disk: Arc<dyn Disk>,
-        cache_bytes: u64,
-        captures_room: u64,
-    ) -> Files {
+    pub fn open(context: Arc<Context>, disk: Arc<dyn Disk>, cache_bytes: u64) -> Files {
         let files = Files {
             root: context.folder.0.join(FILES),
             context,
             disk,
             cache_bytes,
-            captures_room,
             queues: FileQueues::default(),
             is_loaded: false.into(),
             made: Mutex::default(),
             outbox: Mutex::default(),
+            unsent_bytes: Mutex::default(),
             cached_bytes: Mutex::default(),
             uses: Mutex::default(),
+            wanted_again: Mutex::default(),
+            loss: Mutex::default(),
             regions_in_step: Mutex::default(),
         };
         // Searches can't wait for files. Upkeep tries again, and reports the error.
@@ -100,30 +104,6 @@ impl Files {
             self.queues.have_grown.notify_waiters();
         }
         Ok(())
-    }
-
-    /// One step of upkeep. The cache gives its space up as captures or other apps fill the disk.
-    pub fn maintain(&self) -> Result<()> {
-        self.load()?;
-        match self.cached_bytes.try_lock() {
-            Some(mut cached) if *cached != Some(0) && self.admit(0).is_err() => {
-                self.evict(&mut cached, 0, None)
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Refuses `bytes` that would take from the captures' room.
-    fn admit(&self, bytes: u64) -> Result<()> {
-        self.context.reserve.admit(bytes + self.captures_room)
-    }
-
-    /// The same, but the cache gives way first, apart from the file to `keep`.
-    fn make_room(&self, bytes: u64, keep: Option<FileName>) -> Result<()> {
-        if matches!(self.admit(bytes), Err(Error::DiskFull)) {
-            self.evict(&mut self.cached_bytes.lock(), bytes, keep)?;
-        }
-        self.admit(bytes)
     }
 
     /// Makes a folder durably. One that exists may have been left unsynced by a kill.
@@ -143,6 +123,11 @@ impl Files {
         self.root.join(folder).join(name.to_string())
     }
 
+    fn size_of(&self, path: &Path) -> io::Result<Option<u64>> {
+        let size = self.disk.open_to_read(path).and_then(|file| file.size());
+        Ok(if_usable(if_found(size))?.flatten())
+    }
+
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         Ok(if_found(insist(|| self.disk.list(&self.root.join(folder))))?.unwrap_or_default())
     }
@@ -151,6 +136,10 @@ impl Files {
     fn names_in(&self, folder: &str) -> io::Result<Vec<FileName>> {
         Ok(self.list(folder)?.iter().filter_map(|name| name.parse().ok()).collect())
     }
+}
+
+fn in_blocks(bytes: u64) -> u64 {
+    bytes.next_multiple_of(BLOCK_BYTES)
 }
 
 /// Reads the file that should have this `name`.

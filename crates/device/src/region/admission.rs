@@ -1,30 +1,28 @@
-//! Which downloads the disk has room for.
+//! Taking a step within the room that the disk's budget gives it.
 //!
-//! A first download leaves room for captures. A delete must reach even a full disk, so a step that
-//! fits the reserve is downloaded into memory, and is then given as little of the reserve as will do:
-//! another app may take whatever is freed.
+//! A delete must reach even a full disk, so a step that fits the reserve is downloaded into memory, and
+//! is then given as little of the reserve as will do: another app may take whatever is freed.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use cellsync_index::OwnersRoom;
 use cellsync_protocol::{Route, Step};
-use cellsync_replica::{Download, Part, Replica};
+use cellsync_replica::{Part, Replica, Room, Source, staged_bytes};
 
 use super::Region;
 use super::install::opened;
-use crate::files::bytes_under;
+use crate::disk::{Claim, Claimant, KeptDownload};
 use crate::{Error, Result};
 
 /// A download lies on the disk while it is staged, and again as records and leaves.
 const DISK_BYTES_PER_DOWNLOADED_BYTE: u64 = 3;
 /// About the reserve that an empty index takes with its first record.
 const FIRST_RESERVE_BYTES: u64 = 64 << 10;
-/// How many captures a tablet makes in a week.
-const WEEK_OF_CAPTURES: u64 = 35_000;
-/// About what a capture takes beside its vector: its payload twice, its code and its journal entry.
-const CAPTURE_OVERHEAD_BYTES: u64 = 1 << 10;
-
+/// More than a record takes in an index's tables, however short it is.
+const TABLE_BYTES_PER_RECORD: u64 = 128;
+/// The least that a pack takes to remove a record.
+const REMOVAL_BYTES: u64 = 8;
 /// The most that is downloaded into memory. It is above the lists of 2M records.
 const MOST_BYTES_IN_MEMORY: u64 = 64 << 20;
 
@@ -57,9 +55,11 @@ pub(super) struct Admission {
     was_short: bool,
     /// The head for which such a step was last turned down. It isn't downloaded again.
     refused_head: Option<u64>,
-    /// During a first download, the free space that it must leave.
-    room_for_captures: Option<u64>,
-    /// The downloaded bytes that are yet to be installed.
+    /// What the next part of a comparison must keep to. On a full disk only the reserve bounds it.
+    room: Option<Room>,
+    /// The room that the replica's upkeep waits for.
+    pub awaited_bytes: u64,
+    /// The bytes in memory that are yet to be installed.
     staged_bytes: u64,
     /// How many records the latest download leads to.
     pub target_count: Option<u64>,
@@ -86,20 +86,74 @@ impl Region {
         self.admission.lock().target_count
     }
 
-    /// What first downloads, upkeep and files leave for captures.
-    pub fn captures_room(&self) -> OwnersRoom {
-        let vector_bytes = (self.context.collection.dim * size_of::<f32>()) as u64;
-        OwnersRoom {
-            margin_bytes: self.context.tuning.reserve_bytes,
-            wanted_bytes: WEEK_OF_CAPTURES * (vector_bytes + CAPTURE_OVERHEAD_BYTES),
-        }
+    pub fn set_assigned(&self, is_assigned: bool) {
+        self.is_assigned.store(is_assigned, Relaxed);
     }
 
-    /// Tells the replica of that room, unless a sync has it. It may have been opened anew.
-    pub(super) fn keep_captures_room(&self) {
-        if let Some(Some(replica)) = self.replica.try_lock().as_deref_mut() {
-            replica.leave_room(self.captures_room());
+    /// The room that the replica's upkeep waits for.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.admission.lock().awaited_bytes
+    }
+
+    /// Tells the budget what the replica takes, and the replica what its upkeep must leave.
+    pub(super) fn tell_of_room(&self, replica: &mut Replica) -> Result<()> {
+        let budget = &self.context.budget;
+        budget.note_replica(&self.name, replica.size().live_bytes);
+        replica.leave_free(budget.left_by_replicas()?);
+        self.admission.lock().awaited_bytes = replica.awaited_bytes();
+        Ok(())
+    }
+
+    fn room(&self, replica: &mut Replica) -> Result<Room> {
+        let context = &self.context;
+        context.budget.room_for_step(Claimant {
+            region: &self.name,
+            held_bytes: replica.size().live_bytes,
+            staged_bytes: staged_bytes(&*context.host.disk, &context.folder.replica(&self.name)),
+            has_version: replica.view().manifest.is_some(),
+            may_give_up_version: self.is_assigned.load(Relaxed),
+            claim: replica.claim(),
+        })
+    }
+
+    /// The room for the next part of a comparison. A replica without a version gets no upkeep, so it
+    /// first frees its garbage here if that room is needed.
+    fn room_for_part(&self, replica: &mut Replica) -> Result<Room> {
+        if replica.view().manifest.is_none()
+            && replica.size().garbage_bytes > self.context.budget.spare_bytes()? / 2
+        {
+            // What can't be freed counts against the room.
+            while self.change_replica(replica, Replica::reclaim).unwrap_or(false) {
+                self.context.view.free_replaced();
+            }
+            self.context.view.free_replaced();
         }
+        self.room(replica)
+    }
+
+    /// Whether the disk is too tight for a pack, as far as its length tells. A comparison finds out
+    /// what it needs before it fetches much, and can be made in parts.
+    pub(super) fn should_compare(&self, step: &Step) -> Result<bool> {
+        let (budget, bytes) = (&self.context.budget, pack_bytes(step));
+        let mut replica = self.replica.lock();
+        let replica = opened(&mut replica)?;
+        let (held, count) = (replica.view().snapshot.count() as u64, step.target.count);
+        let removals = held.saturating_sub(count).saturating_mul(REMOVAL_BYTES);
+        let tables = count.saturating_sub(held).saturating_mul(TABLE_BYTES_PER_RECORD);
+        let lasting = bytes.saturating_sub(removals).saturating_mul(2).saturating_add(tables);
+        let passing = lasting.saturating_add(bytes);
+        if budget.has_ample_room(passing)? {
+            replica.claim().own_bytes = None;
+            return Ok(false);
+        }
+        let room = self.room(replica)?;
+        Ok((lasting > room.lasting_bytes || passing > room.passing_bytes) && !self.is_full())
+    }
+
+    /// Whether only the reserve is left, even with the cache of files given up.
+    fn is_full(&self) -> bool {
+        let margin = self.context.tuning.reserve_bytes;
+        matches!(self.context.budget.admit(Claim::Download, margin), Err(Error::DiskFull))
     }
 
     /// Whether a comparison is under way in memory, which it may outgrow, though the disk has more by now.
@@ -108,28 +162,26 @@ impl Region {
         let enough = free_bytes.saturating_add(self.context.tuning.reserve_bytes);
         way == Way::Reserve
             && compared.is_some()
-            && self.context.reserve.free_bytes().is_ok_and(|free| free > enough)
+            && self.context.budget.free_bytes().is_ok_and(|free| free > enough)
     }
 
-    /// Starts a step of a sync.
-    pub(super) fn begin_if_room(&self, step: Step) -> Result<cellsync_replica::Result<Download>> {
+    /// Starts a step of a sync or a bundle.
+    pub fn begin_if_room(&self, step: Step) -> Result<cellsync_replica::Result<Arc<KeptDownload>>> {
         let mut replica = self.replica.lock();
         let Some(replica) = replica.as_mut() else { return Ok(Err(cellsync_replica::Error::Gone)) };
         if let Err(error) = replica.accept_loss() {
             return Ok(Err(error));
         }
-        replica.leave_room(self.captures_room());
-        let room_for_captures = self.room_for_captures(replica, &step)?;
-        let (reserve, lender) = (&self.context.reserve, replica.view().snapshot.reserve().clone());
+        self.tell_of_room(replica)?;
+        let (budget, lender) = (&self.context.budget, replica.view().snapshot.reserve().clone());
         let bytes = pack_bytes(&step).saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE);
-        let admitted = reserve.admit(bytes.saturating_add(if lender.size() == 0 {
-            FIRST_RESERVE_BYTES
-        } else {
-            0
-        }));
-        let (most_bytes, lacks_names) = (reserve.most_to_spend(&lender)?, reserve.lacks_names());
+        let first_reserve = if lender.size() == 0 { FIRST_RESERVE_BYTES } else { 0 };
+        let admitted = budget.admit(Claim::Download, bytes.saturating_add(first_reserve));
+        let (most_bytes, lacks_names) = (budget.most_to_spend(&lender)?, budget.lacks_names());
         let compared = (step.route == Route::Compare).then_some(step.target.version);
-        let (has_version, free_bytes) = (replica.view().manifest.is_some(), reserve.free_bytes()?);
+        let (has_version, free_bytes) = (replica.view().manifest.is_some(), budget.free_bytes()?);
+        let needs_room = compared.is_some() && !(has_version && self.is_full());
+        let room = needs_room.then(|| self.room_for_part(replica)).transpose()?;
 
         let mut admission = self.admission.lock();
         let may_fit = match compared {
@@ -155,42 +207,47 @@ impl Region {
             compared,
             outgrew_disk: false,
             free_bytes,
-            room_for_captures,
+            room: match way {
+                Way::Disk => room,
+                _ => room.map(|room| Room {
+                    passing_bytes: most_bytes,
+                    most_bytes_in_parts: 0,
+                    ..room
+                }),
+            },
             staged_bytes: 0,
             target_count,
             arrived_records: Arc::default(),
             ..*admission
         };
         drop(admission);
-        if way != Way::Disk {
-            Ok(replica.begin_in_memory(step, most_bytes / DISK_BYTES_PER_DOWNLOADED_BYTE))
-        } else {
-            admitted.map(|()| self.begin_on_disk(replica, step))
-        }
+        let download = match way {
+            Way::Disk => admitted.map(|()| self.begin_on_disk(replica, step))?,
+            _ => replica.begin_in_memory(step, most_bytes / DISK_BYTES_PER_DOWNLOADED_BYTE),
+        };
+        let kept = download.map(|download| Arc::new(KeptDownload::new(Some(download))));
+        let dir = self.context.folder.replica(&self.name);
+        Ok(kept.inspect(|kept| budget.downloads.note(dir, Arc::downgrade(kept))))
     }
 
-    /// The free space that `step` must leave, if it is a first download: a week's captures, or half of
-    /// what would be free without it. A comparison that plainly can't fit is refused before its first byte.
-    fn room_for_captures(&self, replica: &Replica, step: &Step) -> Result<Option<u64>> {
-        let (context, view) = (&self.context, replica.view());
-        let new_records = step.target.count.saturating_sub(view.snapshot.count() as u64);
-        if step.route == Route::Stay || view.manifest.is_some() && step.route != Route::Compare {
-            return Ok(None);
+    /// Reads from `source` until there is something to install.
+    pub async fn next_part(
+        &self,
+        kept: &KeptDownload,
+        source: &dyn Source,
+    ) -> cellsync_replica::Result<Part> {
+        let mut kept = kept.lock().await;
+        let download = kept.as_mut().ok_or(io::Error::from(io::ErrorKind::StorageFull))?;
+        {
+            let mut admission = self.admission.lock();
+            admission.arrived_records = download.arrived_records();
+            download.keep_to(admission.room.clone());
         }
-        let (free, dim) = (context.reserve.free_bytes()?, context.collection.dim as u64);
-        let taken = bytes_under(&*context.host.disk, &context.folder.replica(&self.name));
-        // Any later step may bring a delete, which nothing may hold up.
-        let room = view.manifest.is_none().then(|| self.captures_room().share(free, taken));
-        // The coarsest codes and the leaves take five bits a value.
-        let least_bytes = new_records.saturating_mul(dim * 5 / 8);
-        let most_bytes = match room {
-            Some(room) => free.saturating_sub(room),
-            None => free.max(context.reserve.most_to_spend(view.snapshot.reserve())?),
-        };
-        if least_bytes > most_bytes {
-            return Err(Error::RegionTooLarge(self.name.to_string()));
+        let outcome = download.next(source).await;
+        if matches!(&outcome, Err(cellsync_replica::Error::Index(error)) if error.is_disk_full()) {
+            self.admission.lock().note_no_room();
         }
-        Ok(room)
+        outcome
     }
 
     /// Refuses the next `bytes` of a download if there is no room for them.
@@ -204,33 +261,38 @@ impl Region {
             }
             return Ok(());
         }
-        self.context.reserve.admit(bytes).inspect_err(|_| admission.note_no_room())?;
-        if let Some(room) = admission.room_for_captures {
-            // The staged copy is freed once its records and their leaves are written.
-            let to_install = (admission.staged_bytes + bytes) / 2;
-            if self.context.reserve.free_bytes()? < room + bytes + to_install {
-                return Err(Error::RegionTooLarge(self.name.to_string()));
-            }
-            admission.staged_bytes += bytes;
-        }
-        Ok(())
+        drop(admission);
+        let admitted = self.context.budget.admit(Claim::Download, bytes);
+        admitted.inspect_err(|_| self.admission.lock().note_no_room())
     }
 
-    /// Installs a part of a sync's step.
-    pub(super) fn install_if_room(
+    /// Installs a part of a step. See [`Region::install`].
+    pub fn install_if_room(
         &self,
         step: &Step,
         mut part: Part,
+        has_receipts: bool,
     ) -> Result<cellsync_replica::Result<()>> {
         let mut admission = self.admission.lock();
         let Admission { head, way, was_short, compared, staged_bytes, .. } = *admission;
         admission.staged_bytes = 0;
         drop(admission);
+        if part.is_sample() {
+            return self.install(step, part, has_receipts);
+        }
         if way != Way::Reserve {
-            let outcome = self.install(step, part, true);
+            // The cache gives way. The step has been let in, so what it then lacks it borrows.
+            _ = self.context.budget.admit(Claim::Region, part.written_bytes());
+            let is_last = part.is_last();
+            let outcome = self.install(step, part, has_receipts);
             if matches!(&outcome, Ok(Err(cellsync_replica::Error::Index(it))) if it.is_disk_full())
             {
                 self.admission.lock().note_no_room();
+            }
+            if !is_last && matches!(outcome, Ok(Ok(()))) {
+                self.context.view.free_replaced();
+                let room = self.room_for_part(opened(&mut self.replica.lock())?)?;
+                self.admission.lock().room = Some(room);
             }
             return outcome;
         }
@@ -243,18 +305,18 @@ impl Region {
             return Err(Error::DiskFull);
         }
         part.allow_reserve();
-        let (reserve, replicas) = (&self.context.reserve, self.replica_reserve());
+        let (budget, replicas) = (&self.context.budget, self.replica_reserve());
         let held_back = replicas.size();
         let bytes = if compared.is_some() { staged_bytes } else { pack_bytes(step) };
         let wanted = match was_short || held_back == 0 {
             true => u64::MAX,
             false => bytes.saturating_mul(DISK_BYTES_PER_DOWNLOADED_BYTE),
         };
-        let outcome = reserve.lend(wanted, || self.install(step, part, true));
+        let outcome = budget.lend(wanted, || self.install(step, part, has_receipts));
         self.admission.lock().was_short = !matches!(outcome, Ok(Ok(())));
         // Only the replica's own reserve pays for its compaction, which wins the room back.
         let spent = held_back.saturating_sub(replicas.size());
-        _ = reserve.lend(spent, || Ok(replicas.grow_to(held_back)?));
+        _ = budget.lend(spent, || Ok(replicas.grow_to(held_back)?));
         self.context.take_back_reserve();
         outcome
     }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Region, State};
 use crate::context::Context;
+use crate::disk::Claim;
 use crate::files::is_read_only;
 use crate::table::Home;
 use crate::{Error, Result, sealed};
@@ -68,7 +69,7 @@ pub(super) enum Flusher {
 pub fn open_index(context: &Context, region: &str) -> Result<(Index, u64)> {
     let (disk, dir) = (&context.host.disk, context.folder.captures_index(region));
     let open = || Ok(Index::open(disk.clone(), &dir, context.space.clone())?);
-    match context.reserve.retry_if_full(|| context.compute(open)) {
+    match context.budget.retry_if_full(|| context.compute(open)) {
         Ok(index) => {
             let note = Note::of(&index.snapshot())?;
             let table = context.table.lock();
@@ -275,7 +276,7 @@ impl Region {
 
     pub(super) fn flush_if_due(&self) -> Result<()> {
         let Some(mut index) = self.index.try_lock() else { return Ok(()) };
-        let is_short = self.context.reserve.is_short();
+        let is_short = self.context.budget.is_short();
         let state = self.state();
         let is_due = self.flush_is_due(&state) || (is_short && !state.captures.stale.is_empty());
         drop(state);
@@ -291,7 +292,8 @@ impl Region {
         if index.is_provisional() && is_whole(self.state()) {
             index.give_up_refused_files();
         }
-        index.leave_room(self.captures_room());
+        let bytes = index.size().live_bytes;
+        index.leave_free(self.context.budget.left_by_captures_index(bytes)?);
         let is_busy = index.is_busy();
         self.state().captures.is_busy = is_busy;
         if is_busy {
@@ -311,7 +313,7 @@ impl Region {
         change: impl Fn(&mut Index) -> cellsync_index::Result<T> + Sync,
     ) -> Result<T> {
         let outcome =
-            self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(index))?));
+            self.context.budget.retry_if_full(|| Ok(self.context.compute(|| change(index))?));
         if outcome.is_err() && index.snapshot().is_damaged() {
             // Searches then read the captures that it has lost from the log.
             _ = self.context.compute(|| index.repair_in_memory());
@@ -353,7 +355,7 @@ impl Region {
         drop(state);
 
         // Captures that the memtable serves mustn't take the space that the reserve gave up for a delete.
-        let admitted = if can_wait { self.context.reserve.admit(0) } else { Ok(()) };
+        let admitted = if can_wait { self.context.budget.admit(Claim::Capture, 0) } else { Ok(()) };
         let outcome = admitted.and_then(|()| self.commit(index, &stale, &numbers, &note));
         // Removing needs no room, and is what frees some.
         let has_removed = outcome.is_ok()

@@ -68,6 +68,8 @@ impl Region {
         *replica = None;
         self.context.view.free_replaced();
         remove_replica(&self.context, &self.name)?;
+        self.context.budget.note_replica(&self.name, 0);
+        self.admission.lock().awaited_bytes = 0;
         self.save_journal()
     }
 
@@ -96,11 +98,6 @@ impl Region {
         })
     }
 
-    pub fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
-        self.admission.lock().target_count = Some(step.target.count);
-        self.begin_on_disk(self.replica.lock().as_mut().ok_or(cellsync_replica::Error::Gone)?, step)
-    }
-
     pub(super) fn begin_on_disk(
         &self,
         replica: &mut Replica,
@@ -118,7 +115,7 @@ impl Region {
         let mut replica = self.replica.lock();
         let replica = opened(&mut replica)?;
         let ample_bytes = count.saturating_mul(2 * self.context.collection.dim as u64 + 256);
-        if replica.view().snapshot.count() > 0 && self.context.reserve.admit(ample_bytes).is_err() {
+        if replica.view().snapshot.count() > 0 && self.context.budget.spare_bytes()? < ample_bytes {
             return Ok(false);
         }
         self.change_replica(replica, Replica::forget_version).map(|()| true)
@@ -130,7 +127,7 @@ impl Region {
 
     /// Installs a part of `step`. The last brings its receipts, if `has_receipts`, so that no search
     /// and no crash sees the version without them.
-    pub fn install(
+    pub(super) fn install(
         &self,
         step: &Step,
         part: Part,
@@ -138,6 +135,9 @@ impl Region {
     ) -> Result<cellsync_replica::Result<()>> {
         let mut replica = self.replica.lock();
         let replica = opened(&mut replica)?;
+        if part.is_sample() {
+            return Ok(self.context.compute(|| replica.install(part)));
+        }
         let from = replica.view().manifest.map(|manifest| manifest.held());
         let retires = part.is_last() && has_receipts;
         let through = self.state().home().facts.receipts_through;
@@ -235,6 +235,9 @@ impl Region {
                 self.recover_replica(replica)?;
             }
         }
+        if let Some(replica) = replica.as_mut() {
+            self.tell_of_room(replica)?;
+        }
         let busy = replica.as_mut().filter(|replica| replica.is_busy());
         self.records.lock().shown.iter_mut().for_each(|records| records.is_busy = busy.is_some());
         match busy {
@@ -261,13 +264,13 @@ impl Region {
     }
 
     /// Runs upkeep that adds no record, and shows the result.
-    fn change_replica<T: Send>(
+    pub(super) fn change_replica<T: Send>(
         &self,
         replica: &mut Replica,
         change: impl Fn(&mut Replica) -> cellsync_replica::Result<T> + Sync,
     ) -> Result<T> {
         let outcome =
-            self.context.reserve.retry_if_full(|| Ok(self.context.compute(|| change(replica))?));
+            self.context.budget.retry_if_full(|| Ok(self.context.compute(|| change(replica))?));
         self.show_maintained(replica);
         outcome
     }

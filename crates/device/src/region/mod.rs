@@ -19,7 +19,7 @@ mod write;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use cellsync_codec::Key;
 use cellsync_index::{Index, ReserveHandle, Snapshot};
@@ -64,6 +64,8 @@ pub struct Region {
     admission: Mutex<admission::Admission>,
     /// How many steps of upkeep have found the replica provisional.
     provisional_steps: AtomicU32,
+    /// Whether it is one of the device's now. The cloud serves any other only to a device with a version.
+    is_assigned: AtomicBool,
 }
 
 /// All that a [`RegionView`] is made from, locked.
@@ -266,10 +268,9 @@ impl Region {
     /// One short step of each kind of upkeep. One kind's failure doesn't stop the others.
     pub fn maintain(&self) -> Result<()> {
         let log_bytes = self.shown_state().home().log_bytes();
-        self.keep_captures_room();
         let has_maintained = self.maintain_index();
         // On a full disk the index's own upkeep goes first, since it makes the room for a flush.
-        let is_short = self.context.reserve.is_short();
+        let is_short = self.context.budget.is_short();
         let is_making_room = matches!(has_maintained, Ok(true)) && is_short;
         let flushed = if is_making_room { Ok(()) } else { self.flush_if_due() };
         let steps =

@@ -1,7 +1,7 @@
 //! Putting a region together from its files, whatever a crash has left of them.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use cellsync_host::Host;
 use cellsync_protocol::{Manifest, StreamId};
@@ -58,14 +58,14 @@ fn resume(context: &Context, log: &Log, findings: Findings, last: u64) -> Result
     let Findings { mut unproven, mut open_end, .. } = findings;
     if open_end.is_some() || !unproven.is_empty() {
         // A kill may have come between making a segment and syncing its name.
-        match context.reserve.retry_if_full(|| log.sync_folder()) {
+        match context.budget.retry_if_full(|| log.sync_folder()) {
             // Any later add starts a segment, and that syncs the folder.
             Err(Error::Io(error)) if is_read_only(&error) => open_end = None,
             outcome => outcome?,
         }
     }
     let prove = || unproven.iter().try_for_each(|(segment, bytes)| log.prove(*segment, bytes));
-    match context.reserve.retry_if_full(prove) {
+    match context.budget.retry_if_full(prove) {
         // A file system that copies on write needs room for that.
         Err(error) if error.is_unwritable() => {}
         outcome => outcome.map(|()| unproven.clear())?,
@@ -119,7 +119,7 @@ impl Region {
         let open_replica =
             || Ok(Replica::open(host.disk.clone(), &folder.replica(name), space.clone())?);
         let replica = (if has_replica { !has_left } else { needs_replica })
-            .then(|| context.reserve.retry_if_full(|| context.compute(open_replica)))
+            .then(|| context.budget.retry_if_full(|| context.compute(open_replica)))
             .transpose()?;
         let held = replica.as_ref().and_then(|replica| replica.view().manifest);
         recover_receipts(&mut table.lock(), name, held);
@@ -152,10 +152,15 @@ impl Region {
             records: Mutex::default(),
             admission: Mutex::default(),
             provisional_steps: Default::default(),
+            is_assigned: is_assigned.into(),
             context,
         };
-        match &*region.replica.lock() {
-            Some(replica) => region.show_replica(replica),
+        region.context.budget.downloads.note(region.context.folder.replica(name), Weak::new());
+        match &mut *region.replica.lock() {
+            Some(replica) => {
+                region.context.budget.note_replica(&region.name, replica.size().live_bytes);
+                region.show_replica(replica);
+            }
             None => region.records.lock().are_needed = needs_replica,
         }
         region.recover_captures()?;

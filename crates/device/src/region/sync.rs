@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::{Step, v2};
-use cellsync_replica::{Download, FirstRecords, Part, Source};
+use cellsync_replica::{FirstRecords, Part, Source};
 use cellsync_sync::{Cursor, LocalError};
 
 use super::Region;
+use crate::disk::KeptDownload;
 use crate::{Error, ErrorKind};
 
 #[async_trait::async_trait]
 impl cellsync_sync::Region for Region {
-    type Download = Download;
+    type Download = Arc<KeptDownload>;
     type Part = Part;
 
     fn name(&self) -> &Arc<str> {
@@ -56,14 +57,19 @@ impl cellsync_sync::Region for Region {
 
     fn forget_version(&self, count: u64) -> bool {
         // An ordinary step can draw on the reserve, so a full disk still gets its receipts.
-        !self.context.reserve.is_short() && Region::forget_version(self, count).unwrap_or(false)
+        !self.context.budget.is_short() && Region::forget_version(self, count).unwrap_or(false)
     }
 
     fn note_mode(&self, holds_captures: bool) {
         self.state().home_mut().note_mode(holds_captures);
     }
 
-    fn begin(&self, step: Step) -> cellsync_replica::Result<Download> {
+    fn should_compare(&self, step: &Step) -> bool {
+        // If the disk fails, so does the step.
+        Region::should_compare(self, step).unwrap_or(false)
+    }
+
+    fn begin(&self, step: Step) -> cellsync_replica::Result<Self::Download> {
         self.begin_if_room(step).unwrap_or_else(|error| {
             Err(match error {
                 Error::Io(error) => error.into(),
@@ -75,29 +81,30 @@ impl cellsync_sync::Region for Region {
         })
     }
 
-    fn should_begin_again(&self) -> bool {
-        self.has_gained_room()
+    fn should_begin_again(&self, download: &Self::Download) -> bool {
+        download.try_lock().is_ok_and(|it| it.is_none()) || self.has_gained_room()
     }
 
     async fn download(
         &self,
-        download: &mut Download,
+        download: &mut Self::Download,
         source: &dyn Source,
     ) -> cellsync_replica::Result<Part> {
-        self.admission.lock().arrived_records = download.arrived_records();
-        let outcome = download.next(source).await;
-        if matches!(&outcome, Err(cellsync_replica::Error::Index(error)) if error.is_disk_full()) {
-            self.admission.lock().note_no_room();
-        }
-        outcome
+        self.next_part(download, source).await
     }
 
-    fn first_records(download: &Download) -> FirstRecords {
-        download.first_records()
+    fn first_records(download: &Self::Download) -> FirstRecords {
+        download
+            .try_lock()
+            .ok()
+            .and_then(|it| Some(it.as_ref()?.first_records()))
+            .unwrap_or_default()
     }
 
-    fn renew_first_records(&self, download: &mut Download, later: &Step) {
-        if let Some(replica) = &*self.replica.lock() {
+    fn renew_first_records(&self, download: &mut Self::Download, later: &Step) {
+        if let Some(replica) = &*self.replica.lock()
+            && let Ok(Some(download)) = download.try_lock().as_deref_mut()
+        {
             replica.renew_first_records(download, later);
         }
     }
@@ -112,7 +119,7 @@ impl cellsync_sync::Region for Region {
         part: Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError> {
         let is_last = part.is_last();
-        Ok(self.install_if_room(step, part)?.map(|()| is_last))
+        Ok(self.install_if_room(step, part, true)?.map(|()| is_last))
     }
 
     fn has_doubts(&self, doubt: v2::Doubt) -> bool {

@@ -44,7 +44,7 @@ impl Region {
         if let Some(segment) = next {
             // Compacting an index may make the room that this lacks.
             let retry = |_: &_| self.state().home_mut().to_compact.push_back(segment);
-            self.context.reserve.retry_if_full(|| self.compact(segment)).inspect_err(retry)?;
+            self.context.budget.retry_if_full(|| self.compact(segment)).inspect_err(retry)?;
         }
         self.close_if_full()?;
         self.evict_closed(&mut upkeep);
@@ -99,7 +99,7 @@ impl Region {
         // An add that is under way keeps the newest segment from being compacted at the first try.
         let next = || self.state().home().worth_compacting(true).pop_front();
         while let Some(segment) = next() {
-            self.context.reserve.retry_if_full(|| self.compact(segment))?;
+            self.context.budget.retry_if_full(|| self.compact(segment))?;
         }
         let state = self.state();
         let segments = state.home().segments().keys().copied();

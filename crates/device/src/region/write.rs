@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 use super::keys::Restored;
 use super::recover::Unproven;
 use super::{KeyMatch, Region};
+use crate::disk::Claim;
 use crate::files::if_found;
 use crate::log::{Add, Addition, Appender, Line};
 use crate::view::Unindexed;
@@ -101,7 +102,7 @@ impl Region {
         let bytes: usize =
             adds.iter().map(|(it, _)| size_of_val(it.vector) + it.payload.len()).sum();
         // Half as much again, for the log's framing and the index.
-        self.context.reserve.admit((bytes + bytes / 2) as u64)?;
+        self.context.budget.admit(Claim::Capture, (bytes + bytes / 2) as u64)?;
         let fresh = adds.iter().filter(|_| adds.len() <= tuning.max_tail_records);
         let originals = fresh
             .map(|(add, _)| self.project(add.key, add.payload, add.vector))

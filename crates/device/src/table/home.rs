@@ -91,6 +91,9 @@ pub struct HomeFacts {
     /// the device has heard. It is `u64::MAX` for as long as the region does.
     #[n(13)]
     pub may_be_held_through: Option<u64>,
+    /// How often the device has heard that the region has stopped holding them.
+    #[n(14)]
+    pub ended_holds: Option<u64>,
 }
 
 /// The records that local writes hid in one version of a region.

@@ -237,6 +237,7 @@ pub fn entries(region: &str, old: &OldLog, is_plain: bool) -> Vec<Entry> {
         twins: None,
         doubted_ends: None,
         may_be_held_through: None,
+        ended_holds: None,
     };
     entries.extend([
         Entry::Staged(name(), staged),

@@ -4,6 +4,8 @@ mod cache;
 mod office;
 mod outgoing;
 mod priority;
+mod small_disks;
+mod unsent;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,9 +21,6 @@ use serde_json::{Value, json};
 use tower::ServiceExt;
 
 use crate::site::*;
-
-/// A little more than the room that files leave to a week of captures with eight dimensions.
-const CAPTURES_ROOM: u64 = 35_000 * (32 + 1024) + (64 << 10);
 
 fn photo(seed: u64, bytes: usize) -> Vec<u8> {
     let mut photo = vec![0; bytes];

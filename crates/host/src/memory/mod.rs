@@ -229,8 +229,13 @@ impl MemoryDisk {
 
     /// Allows no more files and folders than it has now, as when another app has taken every inode.
     pub fn use_up_inodes(&self) {
+        self.leave_inodes(0);
+    }
+
+    /// Allows only so many more files and folders than it has now.
+    pub fn leave_inodes(&self, count: usize) {
         let mut state = self.0.lock();
-        state.most_names = state.tree.name_count();
+        state.most_names = state.tree.name_count() + count;
     }
 
     /// The total size of the files.
@@ -350,6 +355,11 @@ impl Disk for MemoryDisk {
 
     fn free_bytes(&self, _dir: &Path) -> io::Result<u64> {
         Ok(self.running()?.free_bytes())
+    }
+
+    fn free_names(&self, _dir: &Path) -> io::Result<u64> {
+        let state = self.running()?;
+        Ok(state.most_names.saturating_sub(state.tree.name_count()) as u64)
     }
 
     fn cache_bytes(&self) -> u64 {

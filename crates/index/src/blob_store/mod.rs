@@ -28,8 +28,8 @@ use cellsync_host::{Disk, ReserveFile, fetch, fetch_all, is_unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::Result;
 use crate::error::is_lack_of_room;
-use crate::{OwnersRoom, Result};
 use cache::Cache;
 pub(crate) use check::{Check, Trust};
 use folder::Folder;
@@ -468,9 +468,15 @@ impl BlobStore {
         Ok(self.reserve.room()?)
     }
 
-    /// How much more it may write, if it leaves the `owners` room.
-    pub fn spare_bytes(&self, owners: OwnersRoom) -> u64 {
-        owners.spare_bytes(self.reserve.0.free_bytes().unwrap_or(0), self.segments.live_bytes())
+    /// The free bytes of the disk alone.
+    pub fn free_bytes(&self) -> u64 {
+        self.reserve.0.free_bytes().unwrap_or(0)
+    }
+
+    /// What its blobs take, and what compaction could free beside them.
+    pub fn live_and_garbage_bytes(&self) -> (u64, u64) {
+        let garbage = self.segments.usage().into_values().map(|usage| usage.garbage_bytes);
+        (self.segments.live_bytes(), garbage.sum())
     }
 
     /// What the blobs of the leaves take.

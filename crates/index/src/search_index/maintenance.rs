@@ -53,7 +53,7 @@ impl SearchIndex {
         records.count() < SMALL_ROWS || (is_calibrated && !self.needs_rebuild(records))
     }
 
-    pub(super) fn needs_rebuild(&self, records: &Records) -> bool {
+    pub(crate) fn needs_rebuild(&self, records: &Records) -> bool {
         let changed = churn(records).saturating_sub(self.drift.rebuilt_at) as usize;
         let worn = (CHANGED_ONE_IN * changed).max(LOOSE_ONE_IN * self.drift.loose);
         let is_slow =

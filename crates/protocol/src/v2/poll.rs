@@ -62,6 +62,9 @@ pub struct Health {
     /// How far a first download of the region has got.
     #[n(4)]
     pub download: Option<Download>,
+    /// Files not yet confirmed, if it has any.
+    #[n(5)]
+    pub pending_files: Option<u64>,
 }
 
 /// How far a first download has got.

@@ -44,7 +44,7 @@ impl Tablet {
         };
         let has_reason = match error {
             Error::Mismatch(_) => is_foreign,
-            Error::DiskFull => self.has_small_disk,
+            Error::DiskFull | Error::RegionTooLarge(_) => self.has_small_disk,
             Error::Invalid(_) => !is_sound,
             _ => has_failing_disk,
         };

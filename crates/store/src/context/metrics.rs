@@ -68,6 +68,7 @@ metrics! {
     tablets: Family<Labels<1>, Gauge> = Family::default(), "The fleet's tablets, by condition";
     longest_download_bytes: Family<Labels<1>, Gauge> = Family::default(), "The most that an online tablet has left to download, by its first region";
     most_pending_writes: Family<Labels<1>, Gauge> = Family::default(), "The most writes that an online tablet has left to upload, by its first region";
+    most_pending_files: Family<Labels<1>, Gauge> = Family::default(), "The most files that an online tablet has left to upload, by its first region";
     unacknowledged_captures: Family<Labels<1>, Gauge> = Family::default(), "Captures past the acknowledged cursor, in each region where any of them is held";
     unacknowledged_seconds: Family<Labels<1>, Gauge> = Family::default(), "The age of the oldest of a region's unacknowledged captures";
 }
@@ -78,6 +79,7 @@ impl Metrics {
         self.tablets.clear();
         self.longest_download_bytes.clear();
         self.most_pending_writes.clear();
+        self.most_pending_files.clear();
         self.unacknowledged_captures.clear();
         self.unacknowledged_seconds.clear();
     }

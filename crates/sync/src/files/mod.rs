@@ -16,13 +16,14 @@ use paced::Paced;
 use parking_lot::Mutex;
 pub use queue::FileQueue;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::backoff::{Backoff, jitter};
 use crate::budget::Budget;
 use crate::failure::{Attempt, Failure};
 use crate::link::Link;
 use crate::queue::Goal;
+use crate::session::LAST_POLL_TIME;
 use crate::syncer::Activity;
 use crate::urls::Urls;
 use crate::{
@@ -35,9 +36,11 @@ const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(50);
 const WAIT_INTERVAL: Duration = Duration::from_millis(500);
 /// More waiting writes than this end an upload. Fewer pass beside it, which costs them next to nothing.
 const FEW_WRITES: u64 = 32;
+/// How long the status names a file that the cloud has confirmed and not kept.
+const DROP_SHOWN_FOR: Duration = Duration::from_secs(3600);
 
 /// A file that the cloud has yet to confirm, the region that was the device's first when it was saved,
-/// and the last of that region's captures that may have been held by then.
+/// and a number that changes whenever that region has held its captures.
 pub type Outgoing = (FileName, Arc<str>, u64);
 
 /// The files that wait. The device adds and removes them, and the sync chooses their order.
@@ -49,6 +52,17 @@ pub struct FileQueues {
     pub wanted: Mutex<FileQueue<FileName>>,
     /// Gets a `notify_waiters` when either has more.
     pub have_grown: Notify,
+}
+
+/// What is left to do about a wanted name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    /// Nothing.
+    NoLonger,
+    /// To fetch it from this offset on.
+    From(u64),
+    /// To ask whether the office has deleted it.
+    Cached,
 }
 
 /// What has come of a wanted file, once a piece of it has been saved.
@@ -78,12 +92,15 @@ pub trait FileFolder: Tablet {
     /// Reads a file, and checks it. One that is no longer there leaves the queue.
     fn read_outgoing(&self, file: &Outgoing) -> Result<Option<Vec<u8>>, LocalError>;
 
-    /// Takes the cloud's confirmation of a file, which leaves the queue.
-    fn confirm_file(&self, file: &Outgoing) -> Result<(), LocalError>;
+    /// Takes the cloud's confirmation of a file, which leaves the queue. No copy stays of one that
+    /// the office `has_deleted`.
+    fn confirm_file(&self, file: &Outgoing, has_deleted: bool) -> Result<(), LocalError>;
 
-    /// Makes room for a piece of a wanted file, and says how much of that has arrived. One that is
-    /// no longer wanted leaves the queue.
-    fn prepare_piece(&self, name: FileName) -> Result<Option<u64>, LocalError>;
+    /// Makes room for a piece of a wanted file. One that is no longer wanted leaves the queue.
+    fn prepare_piece(&self, name: FileName) -> Result<Wanted, LocalError>;
+
+    /// Takes the cloud's word on a file that is [`Wanted::Cached`], which leaves the queue.
+    fn settle_cached(&self, name: FileName, is_deleted: bool) -> Result<(), LocalError>;
 
     /// Saves a few bytes of that piece. It waits for no lock and no sync.
     fn write_piece(&self, name: FileName, offset: u64, bytes: &[u8]) -> Result<(), LocalError>;
@@ -128,6 +145,8 @@ pub struct FileSyncer<T: FileFolder> {
     errors: Mutex<[Option<String>; 2]>,
     /// Why an outgoing file was last set aside.
     obstacle: Mutex<Option<Obstacle>>,
+    /// The last file that the cloud didn't keep, and when.
+    dropped: Mutex<Option<(FileName, Instant)>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -171,6 +190,7 @@ impl<T: FileFolder> FileSyncer<T> {
             fetching: Default::default(),
             errors: Mutex::default(),
             obstacle: Mutex::default(),
+            dropped: Mutex::default(),
         })
     }
 
@@ -183,7 +203,12 @@ impl<T: FileFolder> FileSyncer<T> {
     /// What is going wrong with files.
     pub fn last_error(&self) -> Option<String> {
         let [sending, fetching] = self.errors.lock().clone();
-        sending.or_else(|| self.why_some_stay().map(|it| it.to_string())).or(fetching)
+        sending.or_else(|| self.why_some_stay().map(|it| it.to_string())).or(fetching).or_else(
+            || {
+                let (name, _) = self.dropped.lock().filter(|it| it.1.elapsed() < DROP_SHOWN_FOR)?;
+                Some(format!("the office has deleted the file {name}, so the cloud didn't keep it"))
+            },
+        )
     }
 
     fn why_some_stay(&self) -> Option<FileSyncError> {
@@ -392,7 +417,13 @@ impl<T: FileFolder> Call<'_, T> {
     /// Sends first, as those files have no other copy. What keeps them back doesn't stop the fetching.
     async fn move_all(&self) -> Result<Turn, FileSyncError> {
         let budget = Budget::new(self.rest().max_bytes);
+        let unsent = || self.files.queues().outgoing.lock().count();
+        let before = unsent();
         let sent = self.drain(Direction::Send, &budget).await;
+        if unsent() < before {
+            // The office would otherwise wait for these until the next sync.
+            _ = timeout(LAST_POLL_TIME, self.files.syncer.show_versions(&budget)).await;
+        }
         if matches!(sent, Ok(Turn::GaveWay)) {
             return sent;
         }

@@ -1,14 +1,18 @@
 //! One attempt to send a file, or to fetch a piece of one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellsync_protocol::WireError;
 use cellsync_protocol::files::{
-    FileName, PIECE_BYTES, PieceHead, confirmation, inbox_path, piece_path, upload_path,
+    DROPPED_HEADER, FileName, PIECE_BYTES, PieceHead, confirmation, inbox_path, piece_path,
+    upload_path,
 };
+use tokio::time::Instant;
 
-use super::{Arrival, Direction, FEW_WRITES, FileFolder, FileSyncer, Obstacle, Outgoing, Turn};
+use super::{
+    Arrival, Direction, FEW_WRITES, FileFolder, FileSyncer, Obstacle, Outgoing, Turn, Wanted,
+};
 use crate::Region;
 use crate::budget::Budget;
 use crate::failure::{Attempt, Failure};
@@ -50,7 +54,7 @@ impl<T: FileFolder> FileSyncer<T> {
             Err(error) => return set_aside(Obstacle::Unreadable(error.to_string())),
         };
         let sent = self.send(&file, bytes, std::mem::take(&mut is_welcome), budget);
-        match self.while_link_is_free(Direction::Send, sent).await {
+        let is_dropped = match self.while_link_is_free(Direction::Send, sent).await {
             None => return Ok(Turn::GaveWay),
             Some(Err(Failure::Forbidden(cause))) => {
                 let (name, region, _) = &file;
@@ -58,23 +62,27 @@ impl<T: FileFolder> FileSyncer<T> {
                 return set_aside(Obstacle::Forbidden(cause));
             }
             Some(outcome) => outcome?,
+        };
+        if is_dropped {
+            *self.dropped.lock() = Some((file.0, Instant::now()));
         }
         *is_welcome = true;
         *self.tolerated_writes.lock() = FEW_WRITES;
-        self.offload(move |folder| folder.confirm_file(&file)).await?;
+        self.offload(move |folder| folder.confirm_file(&file, is_dropped)).await?;
+        self.syncer.recheck_held_polls();
         self.report(Direction::Send, None);
         Ok(Turn::Done)
     }
 
-    /// It succeeds only on the cloud's confirmation. Unless the last file was confirmed it asks first,
-    /// since a refusal would come only after the whole file, or as a cut.
+    /// It succeeds only on the cloud's confirmation, and says whether the office has deleted the file.
+    /// Unless the last was confirmed it asks first, since a refusal would come only after the whole file.
     async fn send(
         &self,
         file @ (name, region, _): &Outgoing,
         bytes: Vec<u8>,
         is_welcome: bool,
         budget: &Budget,
-    ) -> Attempt<()> {
+    ) -> Attempt<bool> {
         if !is_welcome {
             let question = Request {
                 purpose: Purpose::Upload { sending_time: Duration::ZERO },
@@ -92,25 +100,64 @@ impl<T: FileFolder> FileSyncer<T> {
         let hold = self.offload(move |folder| folder.may_be_held(&asked)).await;
         let request = Request::post(purpose, upload_path(region, *name, hold), bytes, budget);
         let check = |reply: &[u8]| (reply == expected.0).then_some(()).ok_or(STALE);
-        self.link.ask(Request { nonce: Some(nonce), ..request }, check).await.map_err(|failure| {
-            match failure {
-                // A cut is retried at once, as it costs next to nothing. This one has cost a file.
-                Failure::Cut(_) | Failure::Stalled => WireError::Cut.into(),
-                failure => failure,
+        let dropped = Arc::new(OnceLock::new());
+        let (nonce, flag) = (Some(nonce), Some((DROPPED_HEADER, dropped.clone())));
+        match self.link.ask(Request { nonce, flag, ..request }, check).await {
+            Ok(()) => Ok(dropped.get().is_some()),
+            // A cut is retried at once, as it costs next to nothing. This one has cost a file.
+            Err(Failure::Cut(_) | Failure::Stalled) => Err(WireError::Cut.into()),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// Whether one of these regions has deleted a file, and none shares it.
+    async fn is_deleted(
+        &self,
+        name: FileName,
+        regions: &[Arc<str>],
+        budget: &Budget,
+    ) -> Attempt<bool> {
+        let deleted = Arc::new(OnceLock::new());
+        for region in regions {
+            let nonce = self.nonce();
+            let request = Request {
+                path: piece_path(region, name, 0, 0),
+                budget: budget.clone(),
+                nonce: Some(nonce.clone()),
+                flag: Some((DROPPED_HEADER, deleted.clone())),
+                ..Request::default()
+            };
+            let head = self.link.ask(request, |it| PieceHead::open(it, nonce.as_bytes())).await?;
+            if head.file_bytes.is_some() {
+                return Ok(false);
             }
-        })
+        }
+        Ok(deleted.get().is_some())
     }
 
     pub(super) async fn fetch_next(&self, budget: &Budget) -> Attempt<Turn> {
         let (mut source, queue) = (self.fetching.lock().await, &self.queues().wanted);
         let Some((name, _)) = queue.lock().first() else { return Ok(Turn::Done) };
         let prepared = self.offload(move |folder| folder.prepare_piece(name)).await;
-        let Some(offset) = prepared.inspect_err(|_| queue.lock().pass_over(&name))? else {
-            return Ok(Turn::Done);
-        };
+        let wanted = prepared.inspect_err(|_| queue.lock().pass_over(&name))?;
         let assigned = self.syncer.tablet.regions();
         let mut regions = Vec::from_iter(assigned.assigned().iter().map(|it| it.name().clone()));
         regions.sort_by_key(|region| Some(region) != source.as_ref());
+        let offset = match wanted {
+            Wanted::NoLonger => return Ok(Turn::Done),
+            Wanted::From(offset) => offset,
+            Wanted::Cached => {
+                queue.lock().pass_over(&name);
+                let asked = self.is_deleted(name, &regions, budget);
+                let Some(answer) = self.while_link_is_free(Direction::Fetch, asked).await else {
+                    return Ok(Turn::GaveWay);
+                };
+                let is_deleted = answer?;
+                self.offload(move |folder| folder.settle_cached(name, is_deleted)).await?;
+                self.report(Direction::Fetch, None);
+                return Ok(Turn::Done);
+            }
+        };
         for region in regions {
             let mut piece = Piece { name, offset, head: Vec::new(), opened: None };
             let fetched = self.fetch(&region, &mut piece, budget);

@@ -8,9 +8,9 @@ mod stream;
 mod window;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -139,6 +139,8 @@ pub struct Request {
     pub nonce: Option<String>,
     /// Any more headers.
     pub headers: Vec<(&'static str, String)>,
+    /// A header to look for in the reply, and what is set if it is there.
+    pub flag: Option<(&'static str, Arc<OnceLock<()>>)>,
 }
 
 impl Request {
@@ -358,6 +360,9 @@ impl Link {
         let mut reply = reply.map_err(|_| Failure::Stalled)??;
         *hint = request.purpose.hint(&reply).map(str::to_owned);
         reply.check(request.nonce.as_deref()).await?;
+        if let Some((_, flag)) = request.flag.as_ref().filter(|it| reply.header(it.0).is_some()) {
+            _ = flag.set(());
+        }
         let mut unwanted = reply.bytes_before(request.skip)?;
         sink(&[])?;
         let mut taken = 0;
@@ -376,7 +381,7 @@ impl Link {
     }
 
     async fn send(&self, url: &str, request: &Request) -> Attempt<Response<Body>> {
-        let Request { purpose, path, body, skip, limit, budget, nonce, headers } = request;
+        let Request { purpose, path, body, skip, limit, budget, nonce, headers, .. } = request;
         budget.spend(request.body_bytes())?;
         let mut head =
             self.request_head(if body.is_some() { Method::POST } else { Method::GET }, url, path);

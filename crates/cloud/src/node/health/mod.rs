@@ -43,6 +43,9 @@ pub(crate) struct Report {
     /// It is saved apart, as the fields above are those that 0.2.0 reads.
     #[serde(skip)]
     pub download: Option<Download>,
+    /// So is this.
+    #[serde(skip)]
+    pub pending_files: Option<u64>,
 }
 
 /// A poll under a device's name. Of two, the later is the greater.

@@ -13,13 +13,17 @@ pub(super) struct Saved {
     store_times: Vec<Option<u64>>,
     /// One for each of its reports, unless 0.2.0 has saved it.
     downloads: Vec<Option<Download>>,
+    /// The same, unless a release up to 0.5.0 has.
+    #[serde(default, deserialize_with = "cellsync_protocol::appended")]
+    pending_files: Vec<Option<u64>>,
 }
 
 impl Saved {
     pub fn new(mut heard: DeviceReports) -> Saved {
         let store_times = moments(&mut heard).map(|moment| moment.store_ms).collect();
         let downloads = heard.reports.values().map(|report| report.download).collect();
-        Saved { heard, store_times, downloads }
+        let pending_files = heard.reports.values().map(|report| report.pending_files).collect();
+        Saved { heard, store_times, downloads, pending_files }
     }
 
     pub fn open(mut self, context: &Context) -> DeviceReports {
@@ -32,6 +36,9 @@ impl Saved {
         }
         for (report, download) in self.heard.reports.values_mut().zip(self.downloads) {
             report.download = download;
+        }
+        for (report, count) in self.heard.reports.values_mut().zip(self.pending_files) {
+            report.pending_files = count;
         }
         self.heard
     }

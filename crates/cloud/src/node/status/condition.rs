@@ -80,6 +80,7 @@ impl Evidence<'_> {
                 .max(uses.accepted.map(|accepted| accepted.at))
                 .map(|seen| seen.unix_ms),
             pending: last.map(|report| report.health.pending),
+            pending_files: last.map(|report| report.pending_files.unwrap_or(0)),
             backlog_bytes: last.map(|_| backlog_bytes),
             downloads: polls.iter().filter_map(download).collect(),
             free_bytes: last.map(|report| report.health.free_bytes),
@@ -151,6 +152,8 @@ impl Evidence<'_> {
             (Condition::Behind, format!("{lag}: {} to download", download_size(backlog_bytes)))
         } else if health.pending > 0 {
             (Condition::Behind, format!("{} writes to upload", health.pending))
+        } else if let Some(files @ 1..) = last.pending_files {
+            (Condition::Behind, format!("{files} files to upload"))
         } else {
             (Condition::InStep, String::new())
         }

@@ -219,10 +219,13 @@ async fn a_depot_fills_the_cache_by_copying_and_it_gives_way_on_a_full_disk() {
     }
     tablet.disk.create(&cached("packing-list.txt")).unwrap();
     tablet.engine.want_files(&names[1..]).unwrap();
-    assert_eq!((tablet.sync_files().await.wanted_files, tablet.file_requests()), (0, 0));
+    let received = tablet.sync().await.received_bytes;
+    let status = tablet.sync_files().await;
+    assert!(status.wanted_files == 0 && status.received_bytes < received + 1000, "{status:?}");
+    assert_eq!(tablet.bytes_in("cache"), 150_000);
 
     tablet.finish_upkeep();
-    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + CAPTURES_ROOM - 120_000));
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 30_000));
     tablet.finish_upkeep();
     assert_eq!(tablet.bytes_in("cache"), 50_000);
     tablet.disk.set_capacity(Some(tablet.disk.used_bytes()));

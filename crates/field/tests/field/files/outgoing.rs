@@ -154,12 +154,12 @@ async fn files_leave_a_full_disk_the_room_for_captures() {
     let tablet = site.tablet().await;
     let manual = site.put_file("r", &photo(0, 400_000)).await;
     tablet.fetch(&manual).await.unwrap();
-    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + CAPTURES_ROOM + 300_000));
+    tablet.disk.set_capacity(Some(tablet.disk.used_bytes() + 1_100_000));
     let photos = (1..).map(|seed| photo(seed, 100_000));
     let saved = Vec::from_iter(photos.take_while(|photo| tablet.engine.put_file(photo).is_ok()));
     assert_eq!(saved.len(), 7, "the cache gives way to them");
     assert_eq!(tablet.engine.put_file(&photo(9, 100_000)).unwrap_err().kind(), ErrorKind::DiskFull);
-    assert!(tablet.disk.free_bytes(Path::new("/tablet")).unwrap() >= CAPTURES_ROOM - (64 << 10));
+    assert!(tablet.disk.free_bytes(Path::new("/tablet")).unwrap() >= 750_000, "half of the space");
     tablet.add(1000..1100);
 
     // Another app takes the rest, so that no version fits. Sending the files then frees some.

@@ -164,6 +164,11 @@ pub fn free_bytes(dir: &Path) -> io::Result<u64> {
     Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
 }
 
+pub fn free_names(dir: &Path) -> io::Result<u64> {
+    let volume = rustix::fs::statvfs(dir)?;
+    Ok(if volume.f_files == 0 { u64::MAX } else { volume.f_favail })
+}
+
 /// The address and the length of the whole pages that `bytes` lie in.
 fn pages_of(bytes: &[u8]) -> (*mut libc::c_void, usize) {
     let skew = bytes.as_ptr().addr() % page_size();

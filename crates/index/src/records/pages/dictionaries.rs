@@ -24,6 +24,14 @@ const TRIAL_STRIDE: usize = 32;
 #[derive(Clone, Debug, Default)]
 pub(super) struct Dictionaries(Arc<BTreeMap<u32, Arc<Dictionary>>>);
 
+/// About how many bytes compression saves on each of many payloads like these.
+pub fn mean_compression_saving(payloads: &[&[u8]]) -> usize {
+    let (trained, tried) = payloads.split_at(payloads.len() / 2);
+    let Some(dictionary) = Dictionaries::default().train(trained) else { return 0 };
+    let compressed: usize = dictionary.compress(tried.iter().copied()).iter().map(Vec::len).sum();
+    (tried.iter().map(|it| it.len()).sum::<usize>() - compressed) / tried.len()
+}
+
 impl Dictionaries {
     /// A damaged copy clears `is_intact`.
     pub fn load(store: &BlobStore, is_intact: &mut bool) -> Dictionaries {

@@ -20,6 +20,7 @@ use super::Row;
 use crate::Result;
 use crate::blob_store::{BlobId, BlobStore, kind};
 use dictionaries::Dictionaries;
+pub use dictionaries::mean_compression_saving;
 use page::Page;
 pub(super) use page::PageWriter;
 use text::Dictionary;

@@ -4,7 +4,9 @@
 
 **Cause.** A survey has no status for a damaged region but an empty one, and a survey's statuses replace what the tablet believed.
 
-**Fix.** While the store's history is the same, a damaged region's statuses take back no confirmation, and nor do those of the deletes, which rest on every region. After a restore they do as before, since the writes may really be gone.
+**Fix.** While the store's history is the same, a damaged region's statuses take back no add's confirmation. After a restore they do as before, since the writes may really be gone.
+
+**A wrong first fix** spared the deletes too. An independent test of it moved a tablet while its old region was damaged, and an earlier delete never reached the new region. So deletes are still sent again, and stay pending until the repair.
 
 **Tests.** `a_survey_that_lacks_a_damaged_log_takes_back_no_confirmation`, and `tests/faults/operations/damaged_log_unconfirms_captures_and_a_wipe_keeps_them.py`.
 

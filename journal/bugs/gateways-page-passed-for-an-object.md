@@ -4,7 +4,7 @@
 
 **Cause.** The transport refused a page in answer to a write or a listing, but not to a read. There it passed for an object that exists and is damaged, and callers take damage for lasting. The loss had a second cause: one byte of a slot's attachment counted as proof that its uploads had been copied.
 
-**Fix.** A read whose answer is HTML, and doesn't name its request as a store does, is a broken transfer and is repeated. An attachment is read whole and checked before its uploads are erased, and is mended from them if it is wrong.
+**Fix.** A read whose answer is HTML is a broken transfer and is repeated. Only a file may have that type, if the answer names its request as a store's does. An attachment is read whole and checked before its uploads are erased, and is mended from them if it is wrong.
 
 **Tests.** `a_gateways_page_does_not_pass_for_an_object_that_is_read`, and in `tests/faults/cloud` the three `one_page_from_a_gateway_…` and `gateways_page_hides_a_logs_floors_from_other_nodes.py`.
 

@@ -25,7 +25,8 @@
 **Cause.** Loopback counted as consent, and a flag can be left in a service file.
 
 **Fix.** Both are gone. `cellsync init` begins a cloud and exits, so no restart repeats it. It refuses a store that has a control log or a region's log, so it can't cover up a lost control log.
-A node doesn't make the folder of a store that was named. Only `cellsync cluster`, and a node with no `--store`, begin a cloud by themselves, and not once their cache has served one.
+A node doesn't make the folder of a store that was named. Only `cellsync cluster`, and a node on loopback with no `--store`, begin a cloud by themselves, and not once their cache has served one.
+At first any node with no `--store` did. An independent test of that change showed that the image, whose store is the default one, then began a cloud where 0.5.0 had refused.
 
 **Tests.** `tests/faults/repairs/node_on_loopback_begins_a_cloud_on_a_mount_point.py`, and `only_init_begins_a_cloud_in_a_store_that_was_named`.
 

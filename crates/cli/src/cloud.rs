@@ -39,7 +39,7 @@ impl Init {
     node of a cluster the same key.")]
 pub struct Args {
     /// A folder, or s3://BUCKET/PREFIX with the endpoint and keys in the AWS_* variables, in which
-    /// `cellsync init` has begun a cloud [default: cellsync-store, which needs no init]
+    /// `cellsync init` has begun a cloud [default: cellsync-store, which on loopback needs no init]
     #[arg(long, value_name = "DIR_OR_URL")]
     store: Option<String>,
     /// Another folder or s3://BUCKET/PREFIX, for photos and manuals; the same on every node

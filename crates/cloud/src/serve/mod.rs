@@ -57,7 +57,7 @@ pub struct Config {
     // unbidden. It spares keeping keys in the environment; no gain was measured. Turn it on where
     // the machine's role gives access to the bucket. It has no journal entry.
     pub instance_credentials: bool,
-    /// Lets the node begin a cloud if the store has none, as [`StoreAt::begin_cloud`] does.
+    /// Lets a node on loopback begin a cloud if the store has none, as [`StoreAt::begin_cloud`] does.
     // Off by default, as a volume that isn't mounted looks like a new store. Turn it on only for a
     // store that is for trying things out. See journal/bugs/new-cloud-on-an-empty-mount-point.md.
     pub may_begin_cloud: bool,
@@ -138,15 +138,15 @@ pub async fn serve(
     let before_start =
         Store::new(store.clone(), tuning.store_timeout, Arc::new(Metrics::default()));
     let has_cloud = cache::check(&cache, location, &before_start).await?;
-    if !has_cloud {
-        cache::check_may_begin_cloud(location, may_begin_cloud)?;
-    }
     let files =
         files.as_ref().map(|it| files::open(it, location, &cache, instance_credentials, &tuning));
     let files = OptionFuture::from(files).await.transpose()?;
     let unusable = |error| Error::Invalid(format!("cannot listen on {listen}: {error}"));
     let listener = sockets::bind(&listen).map_err(unusable)?;
     let address = listener.local_addr().map_err(unusable)?;
+    if !has_cloud {
+        cache::check_may_begin_cloud(location, may_begin_cloud && address.ip().is_loopback())?;
+    }
     let tls = match tls {
         Tls::Auto if address.ip().is_loopback() => Tls::Off,
         tls => tls,

@@ -30,6 +30,7 @@ impl Limit {
             Limit::Time(time)
         } else if has_clock(date)
             || shape.starts_with(b"00000000T00")
+            || (shape == b"0000-0" && matches!(text, [b'1', b'9', ..] | [b'2', b'0', ..]))
             || ["0000-0-0", "0000-0-00", "0000-00-0"].into_iter().any(is_unpadded)
         {
             Limit::Misspelt

@@ -36,6 +36,8 @@ fn every_usual_spelling_of_a_time_is_the_same_instant() {
         "2025-03-15T02:00+02:00[GMT+02:00]",
         "2025-03-15 01:00:00 +0100 CET",
         "2025-03-15 03:00:00 +0300 +03",
+        "2025-03-15 01:00:00+0100 CET",
+        "2025-03-15T09:00+09:00[Japan]",
         "2025-03-15 00:00:00.0 +0000 UTC m=+4711.000112",
     ] {
         for (limit, value) in [(utc, other), (other, utc)] {
@@ -98,9 +100,14 @@ fn a_range_never_compares_a_time_with_a_word_and_refuses_a_misspelt_one() {
         assert_passes(json!({"lt": time}), other, false);
     }
     assert_passes(json!({"gte": "2025-03", "lt": "~"}), time, true);
-    for limit in
-        ["20250201T000000Z", "2025-1-5", "2025-03-15T08", "2025-02-30 08:00", "2025-03-15 8:00"]
-    {
+    for limit in [
+        "20250201T000000Z",
+        "2025-1-5",
+        "2025-3",
+        "2025-03-15T08",
+        "2025-02-30 08:00",
+        "2025-03-15 8:00",
+    ] {
         let refusal = Filter::try_from(json!({"at": {"lt": limit}})).unwrap_err().to_string();
         assert!(refusal.contains(limit), "{refusal}");
     }

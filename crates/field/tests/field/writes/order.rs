@@ -106,7 +106,6 @@ async fn a_survey_that_lacks_a_damaged_log_takes_back_no_confirmation() {
     let mut site = Site::new("hold").await;
     let tablet = site.tablet().await;
     tablet.add([100, 101]);
-    tablet.engine.delete(&["t/101"]).unwrap();
     tablet.sync().await;
     let slots = site.store.list_with_delimiter(Some(&"regions/r/slots".into())).await.unwrap();
     let last = slots.objects.into_iter().map(|it| it.location).max().unwrap();

@@ -8,9 +8,13 @@ use chrono::{Datelike, NaiveDate, NaiveDateTime, TimeDelta, Timelike};
 /// The start of a time, which its key has too.
 pub(crate) const DATE_BYTES: usize = "2025-03-15".len();
 const NANOS_PER_SECOND: u32 = 1_000_000_000;
-/// What the time zone database's names start with, and its abbreviations. Any other word is no zone's.
+/// What the time zone database's names start with, its older names and its abbreviations.
+/// Any other word is no zone's.
 const AREAS: &str = "Africa America Antarctica Arctic Asia Atlantic Australia Brazil Canada Chile \
     Etc Europe Indian Mexico Pacific US";
+const OLD_IDS: &str = "CST6CDT Cuba EST5EDT Egypt Eire GB GB-Eire GMT0 Greenwich Hongkong Iceland \
+    Iran Israel Jamaica Japan Kwajalein Libya MST7MDT NZ NZ-CHAT Navajo PRC PST8PDT Poland Portugal \
+    ROC ROK Singapore Turkey UCT UT Universal W-SU Z Zulu";
 const SHORT_NAMES: &str = "ACDT ACST ADT AEDT AEST AKDT AKST AST AWST BST CAT CDT CEST CET ChST CST \
     EAT EDT EEST EET EST GMT HDT HKT HST IDT IST JST KST MDT MEST MET MSK MST NDT NST NZDT NZST PDT \
     PKT PST SAST SST UTC WAT WEST WET WIB WIT WITA";
@@ -133,11 +137,13 @@ fn parse_offset(text: &[u8]) -> Option<i32> {
             take_offset(rest)?
         }
     };
-    let is_of_go = text.len() - rest.len() == " +0100".len() && text.starts_with(b" ");
     let is_name = match *rest {
         [] => true,
         [b'[', name @ .., b']'] => is_zone_id(name, offset),
-        [b' ', name @ ..] if is_of_go => is_short_name(without_monotonic_reading(name), offset),
+        b" UTC" | b" GMT" => true,
+        [b' ', name @ ..] if matches!(zone[0], b'+' | b'-') => {
+            is_short_name(without_monotonic_reading(name), offset)
+        }
         _ => false,
     };
     is_name.then_some(offset)
@@ -158,6 +164,7 @@ fn is_zone_id(name: &[u8], offset: i32) -> bool {
         |area: &str| name.strip_prefix(area.as_bytes()).is_some_and(|it| it.starts_with(b"/"));
     let numeric = name.strip_prefix(b"UTC").or(name.strip_prefix(b"GMT"));
     (AREAS.split(' ').any(is_in) && name.iter().all(fits))
+        || OLD_IDS.split(' ').any(|known| known.as_bytes() == name)
         || [Some(name), numeric].into_iter().flatten().any(|name| is_short_name(name, offset))
 }
 

@@ -86,7 +86,7 @@ impl HttpService for Transport {
                     true if has_parameter(&request, "list-type") => whole_listing(response).await,
                     true if has_parameter(&request, "delete") => unnamed_deletions(response).await,
                     true if writes_an_object(&request) => stores_own_answer(response).await,
-                    true if is_gateways_page(&response) => Err(broken_transfer(
+                    true if is_gateways_page(&request, &response) => Err(broken_transfer(
                         std::io::Error::other("a page came in answer to a read"),
                     )),
                     _ => Ok(response),
@@ -147,11 +147,12 @@ fn asks_to_slow_down(response: &HttpResponse) -> bool {
 }
 
 /// Such a page would pass for an object that exists, and is damaged. A tool that copies files may give
-/// a real one that type, but then the store names the request.
-fn is_gateways_page(response: &HttpResponse) -> bool {
+/// a real manual that type, but then the store names the request.
+fn is_gateways_page(request: &HttpRequest, response: &HttpResponse) -> bool {
+    let is_of_file = ["/inbox/", "/shared/"].iter().any(|it| request.uri().path().contains(it));
     let kind = response.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
     kind.is_some_and(|kind| kind.to_ascii_lowercase().contains("html"))
-        && !response.headers().contains_key("x-amz-request-id")
+        && !(is_of_file && response.headers().contains_key("x-amz-request-id"))
 }
 
 fn has_parameter(request: &HttpRequest, name: &str) -> bool {

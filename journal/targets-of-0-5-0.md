@@ -3,13 +3,13 @@
 Each target is listed as met, missed or not measured. A *must* was asked of this release, and an *aim* was to be pursued after it. Times of searches are p99s, unless they say otherwise.
 [The benchmarks](../docs/benchmarks.md) have the methods. The notes on [a search's time](where-a-searchs-time-goes.md#what-stands-in-the-way) and [the fleet's](where-the-fleets-time-goes.md#what-stands-in-the-way) say what stands in the way of each miss.
 
-[The known issues](../docs/known-issues.md) and [the open bugs](bugs/README.md#open) list what is still wrong, and [the promise check](promise-check-of-0-5-0.md#on-the-final-code) has its verdicts.
+[The known issues](../README.md#known-issues) and [the open bugs](bugs/README.md#open) list what is still wrong, and [the promise check](promise-check-of-0-5-0.md#on-the-final-code) has its verdicts.
 
 ## Search
 
 | What | Must | Aim | Measured | Verdict |
 | --- | --- | --- | --- | --- |
-| Recall@10 of each kind of query | 0.96 | | 0.99 on generated sets and on real texts | Met. Photos were not measured, and [known issues](../docs/known-issues.md#searches) miss it. |
+| Recall@10 of each kind of query | 0.96 | | 0.99 on generated sets and on real texts | Met. Photos were not measured, and [known issues](../README.md#known-issues#searches) miss it. |
 | The true best hit is found | 99% | | [99.9% or more](../docs/search.md#cost) on real texts | Met |
 | The shift change on x86, generated vectors | 2.5 ms | 1 ms, and 2 at p99.9 | 2.8 to 3.4 ms in all, and 3.1 to 3.8 for the slowest kind | **Missed** |
 | The same on real texts | 2.5 ms | 1 ms | No idle machine had the texts. On a busy one, the p50 was 1.3 to 1.7 ms for typed queries and 2.3 for noisy ones, and the p99 4.0 to 7.9. | Not measured on an idle machine, and **missed** on the busy one |
@@ -65,4 +65,4 @@ Six nodes of 8 cores could not be shown to carry it. The figures of 40,000 clien
 | The driver's seconds for a GB | 12 | | [16 to 18](the-fleet-across-machines.md#what-the-driver-costs) with the stand-in, for uploads alone | **Missed** |
 | Import of a region | | 60 s on 8 cores | 24 to 45 s on 32 cores | Not measured on 8 |
 | The ordinary day | | 50 objects a second; a backup in an hour; one job promotes it | [Release 0.3.0's figures](earlier-figures.md#the-ordinary-day) | Not measured |
-| Lost or doubled captures, returned deletes, mixed versions, failed searches | none | | None in these runs | Met here. Other tests show the [known issues](../docs/known-issues.md). |
+| Lost or doubled captures, returned deletes, mixed versions, failed searches | none | | None in these runs | Met here. Other tests show the [known issues](../README.md#known-issues). |

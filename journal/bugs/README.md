@@ -16,7 +16,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ## Open
 
-[The known issues](../../docs/known-issues.md) list these as a user meets them.
+[The known issues](../../README.md#known-issues) list these as a user meets them.
 
 - [Open bugs](open-bugs.md)
 - [A store that hangs costs each tablet a handshake every few seconds](open-hanging-store-costs-handshakes.md)

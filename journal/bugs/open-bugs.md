@@ -1,6 +1,6 @@
 # Open bugs
 
-[The known issues](../../docs/known-issues.md) list them. Most have a file of their own here, whose name starts with `open-`. This page has what no test shows yet, and [another](struck-leads.md) has the leads that were struck.
+[The known issues](../../README.md#known-issues) list them. Most have a file of their own here, whose name starts with `open-`. This page has what no test shows yet, and [another](struck-leads.md) has the leads that were struck.
 
 ## Seen once or twice
 

@@ -193,7 +193,7 @@ class Files(local.Run):
                 me.cloud("share", "POST", path, body, keep=dict, insist=True, names=names)
 
     def races(self, me):
-        """Each file is held, and is old for the deletes by age of its own race and of later ones."""
+        """Each file is held, and is old for the deletes by age of its own race and later ones."""
         racers, token = [self.actor() for _ in range(RACERS)], self.machine.tokens["racer"]
 
         def calls_of(racer, data, before):

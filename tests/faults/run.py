@@ -78,6 +78,9 @@ def main() -> None:
     parser.add_argument("--limit-s", type=float, default=900, help="for each script")
     args = parser.parse_args()
     scripts, still_open = scripts_in(args.paths), listed_in("open.txt")
+    readme = (HERE.parents[1] / "README.md").read_text()
+    if unlisted := [it.name for it in still_open if it.name not in readme]:
+        sys.exit(f"the README's known issues lack {unlisted}")
     if not scripts:
         sys.exit("no script is in those paths")
     # A job in a shell's background ignores Ctrl-C, and the scripts would inherit that.

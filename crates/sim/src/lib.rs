@@ -9,6 +9,7 @@ mod cluster;
 mod env;
 mod faults;
 mod model;
+pub mod open_seeds;
 mod pages;
 mod payload;
 mod run;

@@ -2,15 +2,13 @@
 
 #![allow(clippy::disallowed_methods, reason = "each thread plays its own seeds")]
 
-mod open_seeds;
-
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use cellsync_sim::{Fault, Mix, Tally, simulate};
+use cellsync_sim::{Fault, Mix, Tally, open_seeds, simulate};
 use clap::Parser;
 use parking_lot::Mutex;
 use tracing_subscriber::EnvFilter;

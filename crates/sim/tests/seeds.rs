@@ -1,9 +1,10 @@
 //! A few seeds for every test run. CI plays many more with the `cellsync-sim` binary.
 
-use cellsync_sim::{Mix, simulate};
+use cellsync_sim::{Mix, open_seeds, simulate};
 
 fn assert_keeps_every_promise(seed: u64) {
-    if let Err(error) = simulate(seed, &Mix::default()).verdict {
+    let verdict = simulate(seed, &Mix::default()).verdict;
+    if let Err(error) = open_seeds::judge(verdict, open_seeds::expected_failure(seed)) {
         panic!("seed {seed}: {error:#}");
     }
 }

@@ -9,6 +9,7 @@ Right: the other tablet's capture, the delete and the revocation succeed. With C
 blake3.
 """
 
+import contextlib
 import os
 import subprocess
 
@@ -32,7 +33,7 @@ def main(rig, _):
         rig.cli("reassign", "thief", "--region", "q", "--drop-first"), other.sync(60)
 
         def send(data):
-            try:
+            with contextlib.suppress(ValueError):  # a confirmation is no text
                 Server.call(
                     node,
                     "POST",
@@ -40,8 +41,6 @@ def main(rig, _):
                     data,
                     key=token,
                 )
-            except ValueError:  # a confirmation is no text
-                pass
 
         sent = 0
         for size, most in [(256 << 10, 100)] if CONTROL else [(256 << 10, 1100), (4000, 100)]:

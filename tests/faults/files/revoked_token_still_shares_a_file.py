@@ -8,6 +8,7 @@ Right: no write begins after the revocation. With CONTROL=1 the token is revoked
 It needs the Python package blake3.
 """
 
+import contextlib
 import os
 import threading
 import time
@@ -33,14 +34,12 @@ def main(rig, bucket):
             late.append(call.name)
 
     def send():
-        try:
+        with contextlib.suppress(ValueError):  # a confirmation is no text
             status_of(
                 lambda: Server.call(
                     node, "POST", f"/sync/v1/regions/r/files/{name}", data, key=token
                 )
             )
-        except ValueError:  # a confirmation is no text
-            pass
 
     bucket.hook, sender = delay, threading.Thread(target=send)
     CONTROL or (sender.start(), time.sleep(0.3))

@@ -13,9 +13,23 @@ Nothing copied a lost object back from a backup, so each rare loss either got he
 
 A blamed object is replaced only if `verify` no longer blames it with the backup's copy in its place. A backup from before a restore is refused, as its slots may be of another history. So is one that [doesn't mend a damaged control log](bugs/repair-took-another-historys-slot.md).
 
+## One rule for every log
+
+That rule took holes, and a log's end only as far as its region had published. So a repair [printed `sound`](bugs/repair-left-out-the-backups-writes.md) without writes that the backup had.
+A run of the backup's slots is now taken wherever the chain of digests ties it to one of the store's own, whether or not `verify` finds a fault. Each slot is checked first, with its body.
+
+| Choice | Why |
+| --- | --- |
+| A fault carries its object's path | Searching its text missed a lost stripe, whose message names the log, and blamed the wrong object for a lost attachment. |
+| The last slot of a run is stored first | Nodes then find a gap. In rising order, a closed cloud would open at the witnessed slot, and could append to half of the run. |
+| Editions and epochs are stored in rising order | Nodes read past a gap in those, and might build on a slot that a lost race then has to remove. |
+| A log that has parted from the backup's fails the repair | Only a restore can merge two histories. The audit is the exception: its entries have no order to keep, so they are listed anew. |
+| A note that no log refers to is taken unless a node may have removed it | Each kind says for itself when that is: a conflict under the floor, a request past its period. Tablets' reports are left out, as they make them anew. |
+
+These were weighed on paper. `a_repair_from_a_fresh_backup_restores_exactly_whichever_object_is_harmed` flips, halves and removes each object of a store in turn, and compares every byte.
+
 ## Limits
 
-- `verify` stops at a region's first fault, so a repair verifies the whole store twice for each harmed blob of its worst region. It was not timed on a large store.
+- `verify` stops at a region's first fault, so a repair verifies the whole store once for each harmed blob of its worst region. It was not timed on a large store.
 - A backup that is older than a lost floor has the slots below that. So [each floor has a copy](bugs/repair-brought-back-erased-records.md), which is put back first.
-- A store that has lost all of `control/`, or a region's whole log, is not mended. `verify` goes on failing.
-- `verify` blames no lost newest edition, so none is taken.
+- A store that has lost all of `control/` is not mended, since nothing shows whose it is.

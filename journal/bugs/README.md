@@ -24,7 +24,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
-- [A snapshot's delete that a fast calendar has dated ends a later capture](open-fast-dated-snapshots-delete.md)
 - [After 128 opens and a move, an admin write ends an unsent capture](open-new-region-awaits-no-add.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)

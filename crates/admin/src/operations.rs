@@ -76,6 +76,41 @@ pub struct Carried {
     /// What a snapshot had taken by itself, and has kept in place of the lost store's writes.
     #[serde(default)]
     pub kept: Vec<String>,
+    /// The lost writes of the back office that must not be repeated.
+    #[serde(default)]
+    pub left_out: Vec<LeftOut>,
+}
+
+/// Writes that a restore has dropped, and whose repeats would undo what came after them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// Their region.
+    pub region: String,
+    /// Their id, unless they are all the writes between the two versions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    /// What came after them.
+    pub cause: Supersession,
+    /// If there is one, they are only those that made a higher version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after_version: Option<u64>,
+    /// If there is one, they are only those that made a lower version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub before_version: Option<u64>,
+}
+
+/// What has come after the writes that are [`LeftOut`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Supersession {
+    /// The back office or a tablet has deleted the id.
+    Deleted,
+    /// A tablet has captured the id anew, or a snapshot has taken a write to it.
+    WrittenAgain,
+    /// A rollback has undone them.
+    RolledBack,
+    /// The region was deleted.
+    RegionDeleted,
 }
 
 /// What a check of the whole store found.

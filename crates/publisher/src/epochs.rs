@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cellsync_codec::kmeans::Centroids;
 use cellsync_protocol::Digest;
-use cellsync_store::log::{Body, Piece, State, Tip};
+use cellsync_store::log::{Body, Mended, Mending, Piece, State, Tip};
 use cellsync_store::stored::same_layout;
 use cellsync_store::{Error, Result};
 use rand::SeedableRng;
@@ -159,6 +159,11 @@ impl Publisher {
     pub async fn verify_epochs(&self) -> Result<()> {
         let verified = self.shared.epochs.verify(|epoch| vec![epoch.centres]).await.map(drop);
         self.shared.epochs.passed_over(verified).await?.map(Error::Damaged).map_or(Ok(()), Err)
+    }
+
+    /// Takes from a backup the epochs that the store has lost or damaged.
+    pub async fn mend_epochs(&self, mending: Mending<'_>) -> Result<Mended> {
+        self.shared.epochs.mend(mending, |epoch| vec![epoch.centres]).await
     }
 
     /// Reads the epochs from the slot `first` of their log on.

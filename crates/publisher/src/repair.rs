@@ -8,7 +8,6 @@
 //! and logs an empty version, which has whichever node publishes that read the note.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use cellsync_protocol::v2::Timestamp;
 use cellsync_region::history::{Change, Commit, History, LoggedChange};
@@ -17,7 +16,7 @@ use object_store::path::Path;
 
 use super::draft::{Draft, Losses};
 use super::snapshot::Snapshot;
-use super::storage::{BlobId, Extent, Unreadable, unless_damaged};
+use super::storage::{BlobId, Damage, Extent, Unreadable, unless_damaged};
 use super::{Publication, Publisher};
 
 /// How many rounds of upkeep a read that has begun its answer waits for a repair.
@@ -26,11 +25,19 @@ const AWAITED_ROUNDS: u32 = 4;
 impl Publisher {
     /// The regions in which this node has met damage that it hasn't dealt with yet.
     pub fn regions_to_repair(&self) -> Vec<String> {
-        let is_due = |region: &&Arc<Publication>| {
-            !(region.blobs.damage.suspects().is_empty()
-                && region.blobs.damage.new_losses().is_empty())
-        };
-        self.regions.lock().values().filter(is_due).map(|region| region.name.clone()).collect()
+        self.regions_whose(|damage| {
+            !(damage.suspects().is_empty() && damage.new_losses().is_empty())
+        })
+    }
+
+    /// The same, and those with lost blobs, which may have been put back.
+    pub fn damaged_regions(&self) -> Vec<String> {
+        self.regions_whose(|damage| !damage.suspects().is_empty() || damage.lost_blobs() > 0)
+    }
+
+    fn regions_whose(&self, is_due: fn(&Damage) -> bool) -> Vec<String> {
+        let regions = self.regions.lock();
+        regions.values().filter(|it| is_due(&it.blobs.damage)).map(|it| it.name.clone()).collect()
     }
 }
 
@@ -81,9 +88,13 @@ impl Publication {
         &self,
         log_empty_version: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        self.blobs.forget_mended_losses().await?;
         let unreadable = self.blobs.damage.new_losses();
+        if unreadable.is_empty() {
+            return Ok(());
+        }
         let losses = Losses::of(&*self.refresh().await?, &self.blobs).await?;
-        if !unreadable.is_empty() && losses != Losses::default() && !losses.include_a_pair() {
+        if losses != Losses::default() && !losses.include_a_pair() {
             self.shared.context.store.put_value(&self.note_of_losses(), &unreadable).await?;
             log_empty_version.await?;
         }

@@ -177,6 +177,21 @@ impl Region {
         Ok(())
     }
 
+    /// Makes the attachment of the slot with this `number` from what a `backup` has of its uploads, and
+    /// says whether that had them all.
+    pub async fn mend_attachment(&self, number: u64, backup: &Region) -> Result<bool> {
+        let slot = &*self.log.read(number, number).await?.remove(0);
+        let mut pieces = Vec::new();
+        for (object, piece) in Vec::from_iter(in_objects(&slot.entry.sources(true))) {
+            match backup.uploaded(slot, object, piece).await {
+                Err(Error::Damaged(_) | Error::Gone(_)) => return Ok(false),
+                bytes => pieces.push(bytes?),
+            }
+        }
+        self.context.store.put(&self.log.attachment(slot), PutPayload::from_iter(pieces)).await?;
+        Ok(true)
+    }
+
     /// A piece of an object of uploads, from there or else from the slot's attachment.
     async fn uploaded(
         &self,
@@ -198,11 +213,13 @@ impl Region {
             Some(_) => Err(stored::damaged(&path, "fails its checksum")),
             None if slot.number < self.log.floor().await? => Err(self.log.expired(slot.number)),
             None => {
+                // Once the log is closed to its period, the object may rightly have been erased.
+                let fence = self.log.refresh().await.map(|head| head.state.uploads_fence);
+                if fence.is_ok_and(|fence| fence < object.period) {
+                    path = object.path();
+                }
                 let (number, log) = (slot.number, &self.folder);
-                Err(stored::damaged(
-                    &object.path(),
-                    &format!("is missing for slot {number} of {log}"),
-                ))
+                Err(stored::damaged(&path, &format!("is missing for slot {number} of {log}")))
             }
         }
     }

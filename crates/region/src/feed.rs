@@ -139,6 +139,21 @@ impl Replay {
         distinct_ids: bool,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let (cursor, slots) = self.resume(head, after).await?;
+        let page = self.page_from(head, (cursor, slots.clone()), limit, distinct_ids).await?;
+        if !page.0.is_empty() || cursor.passed == head.state.captures {
+            return Ok(page);
+        }
+        let start = self.past_bridges(head, cursor, slots).await.map_err(overtaken)?;
+        self.page_from(head, start, limit, distinct_ids).await
+    }
+
+    async fn page_from(
+        &self,
+        head: &Head,
+        (cursor, slots): (Cursor, Slots),
+        limit: usize,
+        distinct_ids: bool,
+    ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let limit = self.page_len(limit) as u64;
         let end = head.state.captures.min(cursor.passed + limit);
         if end == cursor.passed {
@@ -155,16 +170,43 @@ impl Replay {
         Ok(page)
     }
 
+    /// Moves on to the slot with the next capture, past the places of any that a restore has given up.
+    async fn past_bridges(
+        &self,
+        head: &Head,
+        mut cursor: Cursor,
+        mut slots: Slots,
+    ) -> Result<(Cursor, Slots)> {
+        while let Some(last) = slots.last().filter(|_| cursor.passed < head.state.captures) {
+            match slots.iter().find(|slot| slot.entry.captures_after() > cursor.passed) {
+                Some(next) if next.entry.captures <= cursor.passed => break,
+                Some(bridge) => cursor = Cursor::new(bridge.entry.captures, bridge, head),
+                None if last.number >= head.slot => break,
+                None => {
+                    slots =
+                        self.following(head, last.number, cursor.passed..cursor.passed + 1).await?
+                }
+            }
+        }
+        Ok((cursor, slots))
+    }
+
     /// The captures from `cursor`, whose first `slots` have been read, up to the `end`th.
     async fn read_on(
         &self,
         head: &Head,
         mut cursor: Cursor,
         mut slots: Slots,
-        end: u64,
+        mut end: u64,
     ) -> Result<(Vec<FeedEntry>, Cursor)> {
         let (mut page, start) = (Vec::new(), cursor.passed);
         while let Some(last) = slots.last().map(|slot| slot.number) {
+            // A page ends at a bridge, and the next begins after it.
+            let mut reached = cursor.passed;
+            for slot in &slots {
+                end = if slot.entry.captures > reached { end.min(reached) } else { end };
+                reached = reached.max(slot.entry.captures_after());
+            }
             let wanted = cursor.passed..end;
             slots.retain(|slot| !overlap(&wanted, &slot.entry).is_empty());
             if let Some(newest) = slots.last() {

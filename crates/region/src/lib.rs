@@ -14,6 +14,7 @@ mod acts;
 mod authors;
 mod batch;
 mod bodies;
+mod bridges;
 pub mod caller;
 pub mod carried;
 mod commit;
@@ -60,7 +61,7 @@ pub use acts::{Act, LoggedAct, SentRun, SentWrite, SlotActs};
 pub use batch::{Batch, fault};
 use cellsync_store::Result;
 use cellsync_store::context::Context;
-use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Piece, Tip};
+use cellsync_store::log::{ATTEMPTS, Coalesced, Log, Mended, Mending, Piece, Tip};
 pub use conflicts::{Conflict, Folder};
 pub use entry::{LoggedDelete, Op};
 pub use exactly_once::{DeviceWrite, MAX_STREAM_RANGES};
@@ -204,6 +205,11 @@ impl Region {
             }
         }
         Ok(())
+    }
+
+    /// Takes from a backup what the log has lost or damaged.
+    pub async fn mend_log(&self, mending: Mending<'_>) -> Result<Mended> {
+        self.log.mend(mending, own_pieces).await
     }
 
     /// The newest head that this node has seen, which may be stale.

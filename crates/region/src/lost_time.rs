@@ -80,6 +80,13 @@ impl LostTimes {
         Some(if lost.keeps_repeats { slot.entry.repeats() } else { Vec::new() })
     }
 
+    /// The first of the slots that a restore has taken from a lost store, if the last was `slot`.
+    pub fn start_of_graft_up_to(&self, slot: u64) -> Option<u64> {
+        let graft =
+            self.0.iter().rfind(|lost| lost.has_slots() && *lost.slots.end() == slot + 1)?;
+        Some(*graft.slots.start())
+    }
+
     pub fn has_version(&self, version: u64) -> bool {
         self.0.iter().any(|lost| lost.versions.contains(&version))
     }

@@ -403,6 +403,8 @@ impl State for RegionState {
     }
 
     fn apply(&mut self, slot: u64, entry: &Entry) {
+        // A bridge passes the places of the captures that were given up with its slot.
+        self.captures = self.captures.max(entry.captures);
         for op in &entry.ops {
             self.apply_op(slot, op);
         }

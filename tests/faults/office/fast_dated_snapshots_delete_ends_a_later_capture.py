@@ -6,15 +6,16 @@ taken. The calendar is set right, the store is lost, and an older backup is rest
 Only the delete's date says whether the snapshot took it before the lossy restore or after. It seems
 to be the later, so it ends the confirmed capture.
 
-Right: a write beats every write that its writer knew of. With CONTROL=1 the calendar is right.
-Needs faketime and unshare.
+Right: the restore stops and names a copy of the snapshot as the way on, after which a write beats
+every write that its writer knew of. With CONTROL=1 the calendar is right, and nothing stops. Needs
+faketime and unshare.
 """
 
 import os
 import shutil
 
 from boots import add, boot, close, found
-from bucket import node_on, staged, vectors
+from bucket import attempt, node_on, staged, vectors
 
 
 def main(rig, _):
@@ -28,17 +29,24 @@ def main(rig, _):
     node.change("r", delete=["t/x"]), tablet.sync(60)
     close(node), shutil.copytree(live, newer)
 
-    def restore(store, *flags):
-        rig.cli("restore", "--store", store, *flags)
+    def start_on(store):
         node.args[node.args.index("--store") + 1] = str(store)
         boot(rig, node)
 
-    restore(older, "--accept-loss")
+    rig.cli("restore", "--store", older, "--accept-loss"), start_on(older)
     add(tablet, "x", "captured anew"), tablet.sync(60)
     right = {"t/x": "captured anew"}
     assert found(node, "/v1/regions/r/search") == right
 
-    close(node), restore(newer, "--lost-store", older), tablet.sync(60)
+    close(node)
+    code, said = attempt(rig, "restore", "--store", newer, "--lost-store", older)
+    if code:
+        print(said)
+        if os.environ.get("CONTROL") or "cellsync backup --store SNAPSHOT COPY" not in said:
+            return True
+        rig.cli("backup", "--store", newer, newer := rig.dir / "copy")
+        rig.cli("restore", "--store", newer, "--lost-store", older)
+    start_on(newer), tablet.sync(60)
     in_cloud = found(node, "/v1/regions/r/search")
     print(f"the cloud has {in_cloud}, and the tablet {found(tablet)}")
     return not in_cloud == found(tablet) == right

@@ -4,19 +4,20 @@ goes on confirming upserts, and is killed before it has published them.
 After its restart none of those can be read, though their own slots are sound. Last night's backup
 can't repair the store, as it lacks the damaged slot.
 
-Right: a write that was confirmed after the damage can be read after a restart, or it was refused.
-With CONTROL=1 no bit flips.
+Right: the repair fails, and `restore --accept-loss` names the damaged slot. Every write in another
+slot can then be read. With CONTROL=1 no bit flips, and no restore is needed.
 """
 
 import time
 
+from boots import close
 from bucket import attempt, last_line, node_on, staged, vectors
 from rig import status_of
 from steps import CONTROL
 
 
-def main(rig, _):
-    live, backup = rig.dir / "live", rig.dir / "backup"
+def stage(rig, live, backup):
+    """Returns the restarted node, the damaged slot, and the confirmed ids that other slots have."""
     node = node_on(rig, live)
     node.upsert("r", ["a"], vectors(1))
     rig.cli("backup", "--store", live, backup)
@@ -24,25 +25,46 @@ def main(rig, _):
     def upsert(id):
         return status_of(lambda: node.upsert("r", [id], vectors(1))) == 200
 
-    assert all(upsert(f"before-{n}") for n in range(4))
+    before = [f"before-{n}" for n in range(4)]
+    assert all(map(upsert, before))
     time.sleep(1)
     slot = sorted((live / "regions/r/slots").iterdir())[-2]
-    data = bytearray(slot.read_bytes())
+    data = bytearray(sound := slot.read_bytes())
     data[-40] ^= not CONTROL
     slot.write_bytes(data)
 
     confirmed = [id for id in ("after-0", "after-1", "after-2") if upsert(id)]
     node.restart()
-    print(
-        "a repair says:",
-        last_line(attempt(rig, "verify", "--store", live, "--repair-from", backup)[1]),
-    )
-    reads = [status_of(lambda: node.call("GET", f"/v1/regions/r/records/{id}")) for id in confirmed]
-    print(
-        f"{len(confirmed)} upserts were confirmed after the flip, and their reads after a restart "
-        f"get {reads}"
-    )
-    return any(status != 200 for status in reads)
+    return node, slot, ["a", *(id for id in before if id.encode() not in sound), *confirmed]
+
+
+def reads(node, ids):
+    return {id: status_of(lambda: node.call("GET", f"/v1/regions/r/records/{id}")) for id in ids}
+
+
+def main(rig, _):
+    # The node publishes every 5 s, and the damage hides nothing if that comes before the flip.
+    for turn in range(12):
+        live, backup = rig.dir / f"live{turn}", rig.dir / f"backup{turn}"
+        node, slot, ids = stage(rig, live, backup)
+        if set(reads(node, ids).values()) != {200}:
+            break
+        if CONTROL:
+            return False
+        node.kill()
+    else:
+        raise RuntimeError("the slot was always published first")
+
+    code, said = attempt(rig, "verify", "--store", live, "--repair-from", backup)
+    print("a repair says:", last_line(said))
+    close(node)
+    status, said = attempt(rig, "restore", "--store", live, "--accept-loss")
+    print(f"the restore exits with {status}: {said}")
+    if CONTROL or code == 0 or status or f"slot {int(slot.name)}," not in said:
+        return True
+    node.start()
+    print("the reads get", answers := reads(node, ids))
+    return set(answers.values()) != {200}
 
 
 staged(main)

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use axum::http::{HeaderValue, Request, Response, StatusCode};
 use bytes::Bytes;
-use cellsync_protocol::Digest;
 use cellsync_server::ErrorBody;
 use cellsync_store::{CONTENDED, usual_time};
 use futures::future::join_all;
@@ -163,8 +162,7 @@ impl Cluster {
 
     /// Whether a request's [`PEER_KEY`] is this node's.
     pub fn is_own_key(&self, key: &HeaderValue) -> bool {
-        // Comparing hashes takes the same time wherever the keys differ.
-        Digest::of(key.as_bytes()) == Digest::of(self.info.key.to_string().as_bytes())
+        self.info.has_key(key)
     }
 
     /// Sends a request until it is answered, or the peer proves not to be at its address.

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Request, StatusCode};
 use bytes::Bytes;
+use cellsync_store::context::Sighting;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
@@ -43,6 +44,8 @@ struct Question {
     passes_over: bool,
     /// The sender's copy of the store's time, so that all keep in step between their writes.
     store_ms: u64,
+    /// A slot that the sender has found the store to lack, so that the cloud is closed.
+    evidence: Option<Sighting>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +55,8 @@ struct Report {
     /// Those of the question's relayed requests that the node works on.
     in_hand: Vec<u64>,
     store_ms: u64,
+    /// As in the [`Question`].
+    evidence: Option<Sighting>,
 }
 
 impl Peer {
@@ -128,9 +133,10 @@ impl Cluster {
         let is_steady = !is_unknown && self.is_recent(*self.watched.lock()) && !self.is_stalled();
         let status = if is_steady { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
 
-        let Question { mut relays, trial_bytes, passes_over, store_ms } =
+        let Question { mut relays, trial_bytes, passes_over, store_ms, evidence } =
             details(headers).unwrap_or_default();
         self.context.clock.reach(store_ms);
+        self.hear_of(evidence);
         self.note_asked_trial(trial_bytes);
         if passes_over {
             // The sender has this node's regions written elsewhere.
@@ -145,7 +151,21 @@ impl Cluster {
         }
         relays.retain(|number| self.in_hand.lock().contains_key(number));
         let (condition, store_ms) = (self.condition(), self.context.steady_unix_ms());
-        (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms }))])
+        let evidence = self.context.sightings.evidence();
+        (status, [(DETAILS, to_header(&Report { condition, in_hand: relays, store_ms, evidence }))])
+    }
+
+    /// Takes the evidence out of a ping whose `key` is that of an earlier run. Nodes that have started on
+    /// a store that only reads know each other by nothing else.
+    pub fn hear_misdirected_ping(&self, key: &HeaderValue, headers: &HeaderMap) {
+        if self.peers().iter().any(|run| run.info.has_key(key)) {
+            self.hear_of(details::<Question>(headers).and_then(|question| question.evidence));
+        }
+    }
+
+    /// This node weighs it against the store before its next answer.
+    fn hear_of(&self, evidence: Option<Sighting>) {
+        evidence.into_iter().for_each(|lost| self.context.sightings.doubt(lost));
     }
 
     fn knows_sender(&self, headers: &HeaderMap) -> bool {
@@ -163,6 +183,7 @@ impl Cluster {
                 trial_bytes: self.trial_for(peer),
                 passes_over,
                 store_ms: self.context.steady_unix_ms(),
+                evidence: self.context.sightings.evidence(),
             };
             let request = Request::get(path)
                 .header(DETAILS, to_header(&question))
@@ -172,7 +193,8 @@ impl Cluster {
             let answer = timeout(self.beats(BEATS_OF_SILENCE) / 2, self.send(peer, request)).await;
             let answer = answer.ok().and_then(|sent| peer.note_ping(sent));
             let report = answer.as_ref().and_then(|answer| details(answer.headers()));
-            if let Some(Report { condition, in_hand, store_ms }) = report {
+            if let Some(Report { condition, in_hand, store_ms, evidence }) = report {
+                self.hear_of(evidence);
                 self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
                 peer.liveness.lock().said = Some((condition, Instant::now()));
@@ -227,6 +249,6 @@ fn details<T: DeserializeOwned>(headers: &HeaderMap) -> Option<T> {
 }
 
 fn to_header(details: &impl Serialize) -> HeaderValue {
-    let text = serde_json::to_string(details).expect("it is made of numbers and flags");
-    text.try_into().expect("it has no text but its names")
+    let text = serde_json::to_string(details).expect("it is made of numbers, flags and names");
+    text.try_into().expect("JSON escapes what a header can't have")
 }

@@ -24,6 +24,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use absence::Absence;
+use axum::http::HeaderValue;
 use cellsync_protocol::Digest;
 use cellsync_store::context::Context;
 use cellsync_store::log::Coalesced;
@@ -58,6 +59,13 @@ pub(crate) struct NodeInfo {
     /// Known only to those who can read the store, so a request that carries it is from a node of
     /// this cluster, and is meant for this run.
     key: Digest,
+}
+
+impl NodeInfo {
+    fn has_key(&self, key: &HeaderValue) -> bool {
+        // Comparing hashes takes the same time wherever the keys differ.
+        Digest::of(key.as_bytes()) == Digest::of(self.key.to_string().as_bytes())
+    }
 }
 
 /// What a node writes to show that it is alive.

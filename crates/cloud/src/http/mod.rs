@@ -84,7 +84,8 @@ async fn enter(State(cloud): Shared, mut request: Request, next: Next) -> Respon
         request.headers_mut().remove(IDEMPOTENCY_KEY);
     }
     let peer_key = request.headers().get(PEER_KEY).cloned();
-    if peer_key.as_ref().is_some_and(|key| !cloud.cluster.is_own_key(key)) {
+    if let Some(key) = peer_key.as_ref().filter(|key| !cloud.cluster.is_own_key(key)) {
+        cloud.cluster.hear_misdirected_ping(key, request.headers());
         let error = ApiError::new(StatusCode::MISDIRECTED_REQUEST, "misdirected", "wrong node");
         return refuse(request, error).await;
     }

@@ -90,6 +90,37 @@ impl Cloud {
     /// Those are the writes with no slot, and those whose slots a restore couldn't graft.
     /// It returns a fault if a slot of that audit can't be read, as no other log has the former.
     pub(super) async fn adopt_audit(&self, lost: &Cloud) -> Result<Option<String>> {
+        let Some((missing, fault)) = self.audit_events_only_in(lost).await? else {
+            return Ok(None);
+        };
+        self.update_audit_for_restore(missing).await?;
+        Ok(fault
+            .map(|fault| format!("its audit may lack entries, since in the lost store {fault}")))
+    }
+
+    /// Lists the writes that only a `backup`'s audit has, and counts them. Their slots can't be put back
+    /// once the store has given those numbers to others.
+    pub(super) async fn take_lost_audit_entries(&self, backup: &Cloud) -> Result<usize> {
+        let (missing, _) = self.audit_events_only_in(backup).await?.unwrap_or_default();
+        let count = missing.len();
+        if count > 0 {
+            self.update_audit_for_restore(missing).await?;
+        }
+        Ok(count)
+    }
+
+    /// Whether the audit has or would have all that a `backup`'s has.
+    pub(super) async fn has_audit_of(&self, backup: &Cloud) -> Result<bool> {
+        let compared = self.audit_events_only_in(backup).await?;
+        Ok(compared.is_some_and(|(missing, fault)| missing.is_empty() && fault.is_none()))
+    }
+
+    /// What only a `lost` store's audit has or would have, and the first damage in that. There is no
+    /// answer if this store's audit can't be read.
+    async fn audit_events_only_in(
+        &self,
+        lost: &Cloud,
+    ) -> Result<Option<(Vec<Event>, Option<Error>)>> {
         let parting = self.audit.log.compare(&lost.audit.log).await;
         let Some(parting) = skipping_damage(parting)? else { return Ok(None) };
         let common = parting.common.unwrap_or(0);
@@ -112,10 +143,7 @@ impl Cloud {
             *left -= 1;
             *left < 0
         });
-        self.update_audit_for_restore(missing).await?;
-        let fault = parting.fault.or(fault);
-        Ok(fault
-            .map(|fault| format!("its audit may lack entries, since in the lost store {fault}")))
+        Ok(Some((missing, parting.fault.or(fault))))
     }
 
     /// Copies every write, together with `more`, though the cloud may be closed.

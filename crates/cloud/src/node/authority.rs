@@ -9,7 +9,7 @@ use object_store::path::Path;
 use crate::{Error, Result};
 
 /// It tells a store that has lost its authority from one that is yet to have one.
-const ISSUED: &str = "tls/issued";
+pub(super) const ISSUED: &str = "tls/issued";
 
 pub(crate) async fn mark_issued(store: &Store) -> Result<()> {
     match store.get(&ISSUED.into()).await? {

@@ -118,9 +118,13 @@ impl Node {
         self.cloud.restore_without_key(restore, Some(&self.view_of(lost).await?)).await
     }
 
-    /// Does to this node's store what [`StoreAt::repair_from`](crate::StoreAt::repair_from) does.
-    pub async fn repair_from(&self, backup: Arc<dyn ObjectStore>) -> Result<()> {
-        self.cloud.repair_from(&self.view_of(backup).await?).await.map(drop)
+    /// Does to any `store` what [`StoreAt::repair_from`](crate::StoreAt::repair_from) does.
+    pub async fn repair(
+        &self,
+        store: Arc<dyn ObjectStore>,
+        backup: Arc<dyn ObjectStore>,
+    ) -> Result<()> {
+        self.view_of(store).await?.repair_from(&self.view_of(backup).await?).await.map(drop)
     }
 
     async fn view_of(&self, other: Arc<dyn ObjectStore>) -> Result<Cloud> {

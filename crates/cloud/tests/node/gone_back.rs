@@ -252,3 +252,23 @@ async fn a_witness_closes_a_snapshot_from_before_any_number_of_restores() {
         assert!(is_served(&tablet, &old, &seen).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn every_node_closes_though_the_store_takes_no_evidence() {
+    let (cluster, node, tablet, snapshot) = cloud().await;
+    node.ok(CHANGE, json!({"delete": ["a"]})).await;
+    let witnesses = witnesses(&tablet, &node).await;
+    let nodes = [snapshot.start().await, snapshot.start().await];
+    cluster.kill(&node);
+    wait(5).await;
+    nodes.iter().for_each(|node| *node.link.refused.lock() = Some(""));
+
+    assert!(is_served(&tablet, &nodes[1], &[]).await);
+    assert_eq!(poll(&tablet, &nodes[0], &witnesses).await, closed());
+    wait(2).await;
+    assert!(!snapshot.stored("").await.contains_key("gone-back"));
+    for node in &nodes {
+        assert!(node.get("/v1/status").await["warnings"].to_string().contains("closed"));
+        assert_eq!(poll(&tablet, node, &[]).await, closed());
+    }
+}

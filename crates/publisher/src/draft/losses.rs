@@ -37,6 +37,7 @@ pub struct Losses {
 
 impl Losses {
     pub async fn of(snapshot: &Snapshot, blobs: &Blobs) -> Result<Losses> {
+        blobs.forget_mended_losses().await?;
         let any = async |trees: Vec<&Tree>| -> Result<bool> {
             for tree in trees {
                 if tree.has_lost_part(blobs).await? {

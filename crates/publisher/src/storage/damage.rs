@@ -8,14 +8,16 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use cellsync_store::{Error, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{BlobId, BlobWriter, Blobs, Extent, RunWriter, SortedRun, Tree, encode};
 
-/// After so long a lost blob is tried again, since an operator may have put it back.
+/// After so long a lost blob is forgotten, since nothing may need it any more.
 const REMEMBERED: Duration = Duration::from_secs(3600);
+const PARALLEL_READS: usize = 16;
 
 /// One region's unreadable blobs.
 #[derive(Default)]
@@ -102,6 +104,11 @@ impl Damage {
         }
     }
 
+    /// An unreadable extent of each lost blob.
+    fn lost_extents(&self) -> Vec<Extent> {
+        self.0.lock().values().filter(|it| it.lost_since.is_some()).map(|it| it.extent).collect()
+    }
+
     pub fn lost_blobs(&self) -> usize {
         self.0.lock().values().filter(|blob| blob.lost_since.is_some()).count()
     }
@@ -111,6 +118,26 @@ impl Damage {
             .lock()
             .get(&extent.blob)
             .is_some_and(|it| it.lost_since.is_some() && it.covers(extent))
+    }
+}
+
+impl Blobs {
+    /// Reads what is lost again, as a repair may have put it back, and doing without it can't be undone.
+    pub async fn forget_mended_losses(&self) -> Result<()> {
+        let lost = self.damage.lost_extents();
+        if lost.is_empty() {
+            return Ok(());
+        }
+        let stored = &self.uncached();
+        let read = |extent: Extent| async move {
+            let is_back = unless_damaged(stored.read_one(extent).await)?.is_some();
+            Result::Ok(is_back.then_some(extent))
+        };
+        let reads = stream::iter(lost).map(read).buffered(PARALLEL_READS);
+        for extent in reads.try_collect::<Vec<_>>().await?.into_iter().flatten() {
+            self.damage.clear(extent.blob);
+        }
+        Ok(())
     }
 }
 

@@ -19,7 +19,7 @@ use cellsync_store::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::blobs::{BlobId, Blobs, Extent};
-pub(super) use self::damage::{Unreadable, unless_damaged};
+pub(super) use self::damage::{Damage, Unreadable, unless_damaged};
 pub(super) use self::run::{RunWriter, SortedRun};
 pub(super) use self::scan::Scan;
 pub(super) use self::spill::{Chunk, Spill};

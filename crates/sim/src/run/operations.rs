@@ -249,8 +249,9 @@ impl Operator<'_> {
 
     async fn restore_again(&mut self) -> Result<()> {
         let Some(lost) = self.run.world.sim.pick(&self.lost_stores) else { return Ok(()) };
-        // It may list again what the restored store has kept of its own.
-        let again = Carried { kept: Vec::new(), ..self.carry_over(lost.clone()).await? };
+        // It may list again what the restored store has kept of its own, and what must not be repeated.
+        let again = self.carry_over(lost.clone()).await?;
+        let again = Carried { kept: Vec::new(), left_out: Vec::new(), ..again };
         ensure!(again == Carried::default(), "a second restore carried {again:?}");
         Ok(())
     }

@@ -164,6 +164,8 @@ impl Run {
             let mut again = self.restore_after(&lost, false).await?.carried;
             // It may list the snapshot's own writes once more.
             again.iter_mut().for_each(|again| again.kept.retain(|it| !carried.kept.contains(it)));
+            // Nor is it news which writes the operator must not repeat.
+            again.iter_mut().for_each(|again| again.left_out.clear());
             ensure!(again == Some(Carried::default()), "a second restore carried {again:?}");
         }
         sleep(NEWS_OF_CLOSURE).await;

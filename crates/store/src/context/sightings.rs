@@ -28,6 +28,7 @@ pub struct Era {
 pub struct Sightings {
     era: Mutex<Era>,
     doubted: Mutex<Vec<Sighting>>,
+    evidence: Mutex<Option<Sighting>>,
 }
 
 impl Sightings {
@@ -55,6 +56,15 @@ impl Sightings {
 
     pub fn dismiss(&self, sighting: &Sighting) {
         self.doubted.lock().retain(|other| other != sighting);
+    }
+
+    /// One that the store was last found to lack, for the other nodes to hear of.
+    pub fn evidence(&self) -> Option<Sighting> {
+        self.evidence.lock().clone()
+    }
+
+    pub fn set_evidence(&self, lost: Option<Sighting>) {
+        *self.evidence.lock() = lost;
     }
 
     pub fn has_doubts(&self) -> bool {

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use parking_lot::Mutex;
 
-use super::past_damage::passed_over;
+use super::past_damage::{passed_over, unless_damaged};
 use crate::store::{Store, numbered, stored};
 use crate::{Error, Fault, Result};
 
@@ -79,6 +79,33 @@ impl Floor {
             self.repeat(number, [&self.copies, &self.folder], last_slot).await?;
         }
         Ok(())
+    }
+
+    /// Takes a `backup`'s sound raises up to the floor `highest`, where this store lacks them or has no
+    /// sound copy of them. It returns the objects that it has stored.
+    pub(super) async fn mend(&self, backup: &Floor, highest: u64) -> Result<Vec<Path>> {
+        let mend = |number| async move {
+            let [path, copy] = [&self.folder, &self.copies].map(|it| numbered(it, number));
+            let floor = unless_damaged(backup.store.get_value::<u64>(&path).await)?;
+            let Some(floor) = floor.filter(|&floor| floor <= highest) else {
+                return Ok(Vec::new());
+            };
+            let (raise, mut taken) = (stored::seal(&floor).0, Vec::new());
+            if self.store.get(&path).await?.is_none() {
+                self.store.create_or_get(&path, raise.clone()).await?;
+                taken.push(path.clone());
+            }
+            if unless_damaged(self.store.get_value::<u64>(&copy).await)?.is_none()
+                && self.store.get(&path).await?.is_some_and(|own| own == raise)
+                && backup.store.get(&copy).await?.is_some()
+            {
+                self.store.put(&copy, raise).await?;
+                taken.push(copy);
+            }
+            Result::Ok(taken)
+        };
+        let numbers = backup.store.list_numbers(&self.folder).await?;
+        stream::iter(numbers).map(mend).buffered(PARALLEL_READS).try_concat().await
     }
 
     /// Repeats one folder's raise in the other, if it is sound and its floor is at most `highest`.

@@ -4,7 +4,6 @@
 //! readers see all of it or nothing. Until then `FOLDER/graft` names the slot that it follows, so
 //! that the slots of a graft that was interrupted can be told from damage, and removed.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -73,18 +72,12 @@ impl<S: State> Log<S> {
         checkpoint::save(store, &self.checkpoints(), &grafted).await.map(|()| true)
     }
 
-    /// Puts back the slots after `tip`, up to `last`, as far as the `other` store has them, and says which.
-    pub async fn copy_up_to(
-        &self,
-        tip: Arc<Tip<S>>,
-        other: &Log<S>,
-        last: u64,
-    ) -> Result<Range<u64>> {
-        let numbers = tip.slot + 1..other.leads_on_from(tip, last).await?.slot + 1;
-        for number in numbers.clone() {
+    /// Puts back the slots after `tip`, up to `last`, as far as the `other` store has them.
+    pub async fn copy_up_to(&self, tip: Arc<Tip<S>>, other: &Log<S>, last: u64) -> Result<()> {
+        for number in tip.slot + 1..=other.leads_on_from(tip, last).await?.slot {
             self.copy_slot(other, number).await?;
         }
-        Ok(numbers)
+        Ok(())
     }
 
     /// Removes the slots after `tip`, which is one of the kept ones. It can be repeated.
@@ -140,7 +133,7 @@ impl<S: State> Log<S> {
     }
 
     /// Whether this store has the `other`'s slot afterwards, and not one of its own.
-    async fn copy_slot(&self, other: &Log<S>, number: u64) -> Result<bool> {
+    pub(super) async fn copy_slot(&self, other: &Log<S>, number: u64) -> Result<bool> {
         let (store, path) = (&self.context.store, self.slot_path(number));
         let bytes = other.context.store.get(&path).await?;
         let bytes =
@@ -152,7 +145,7 @@ impl<S: State> Log<S> {
         Ok(store.get(&path).await?.ok_or_else(unsettled)? == bytes)
     }
 
-    fn slot_path(&self, number: u64) -> Path {
+    pub(super) fn slot_path(&self, number: u64) -> Path {
         numbered(&self.folder.clone().join("slots"), number)
     }
 

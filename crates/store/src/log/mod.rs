@@ -14,6 +14,7 @@
 
 mod age;
 mod body;
+mod bridge;
 mod checkpoint;
 mod coalesce;
 mod floor;
@@ -21,6 +22,7 @@ mod fork;
 mod gap;
 mod graft;
 mod loss;
+mod mend;
 mod past_damage;
 mod shared_append;
 mod slot;
@@ -37,6 +39,7 @@ pub use coalesce::Coalesced;
 pub use floor::Floor;
 pub use fork::Divergence;
 use futures::future::try_join_all;
+pub use mend::{Mended, Mending, slot_of_stripe};
 use object_store::path::Path;
 use parking_lot::Mutex;
 pub use past_damage::is_passed_over;
@@ -483,7 +486,7 @@ impl<S: State> Log<S> {
     async fn absent(&self, number: u64) -> Error {
         match self.floor().await {
             Ok(floor) if number < floor => self.expired(number),
-            Ok(_) => stored::damaged(&self.folder, &format!("lacks slot {number}, or a later one")),
+            Ok(_) => self.blaming_slot(number, &format!("lacks slot {number}, or a later one")),
             Err(error) => error,
         }
     }

@@ -98,7 +98,7 @@ impl<S: State> Log<S> {
     }
 }
 
-fn unless_damaged<T>(read: Result<Option<T>>) -> Result<Option<T>> {
+pub(super) fn unless_damaged<T>(read: Result<Option<T>>) -> Result<Option<T>> {
     match read {
         Err(Error::Damaged(_)) => Ok(None),
         read => read,

@@ -53,6 +53,9 @@ pub struct Slot<E> {
     pub entry: E,
     /// When, by the store's time. Releases before 0.2.0 didn't say.
     store_ms: Option<u64>,
+    /// The digest that it passes for, if it is a [bridge](super::bridge).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    passes_for: Option<Digest>,
     /// Covers all of the above, and the body through the entry's [`Piece`]s.
     #[serde(skip)]
     pub digest: Digest,
@@ -104,6 +107,7 @@ impl<E: Layout> Layout for Slot<E> {
             stripe_bytes,
             entry,
             store_ms,
+            passes_for: None,
             digest,
             sealed_bytes,
             start_of_age_ms: 0,
@@ -131,6 +135,7 @@ impl<E: Layout> Slot<E> {
             stripe_bytes: NonZero::new(stripe_bytes).filter(|_| body.len > stripe_bytes),
             entry,
             store_ms: Some(store_ms),
+            passes_for: None,
             digest: Digest::default(),
             sealed_bytes: 0,
             start_of_age_ms: store_ms,
@@ -142,6 +147,11 @@ impl<E: Layout> Slot<E> {
             Some(bytes) => (slot, sealed.into(), body.into_stripes(bytes.get() as usize)),
             None => (slot, [sealed].into_iter().chain(body.chunks).collect(), Vec::new()),
         }
+    }
+
+    /// The object that holds it, if it has no body and `passes_for` another.
+    pub(super) fn sealed_as_bridge(self, passes_for: Option<Digest>) -> Bytes {
+        stored::seal_tagged(&Slot { passes_for, ..self })
     }
 }
 
@@ -242,6 +252,7 @@ impl<E: Layout> Slots<E> {
         if slot.number != number {
             return Err(stored::damaged(&path, "belongs under another name"));
         }
+        let digest = slot.passes_for.unwrap_or(digest);
         self.context.note_time(slot.unix_ms, slot.store_ms);
         let start_of_age_ms = self.context.clock.start_of_age(slot.written());
         Ok(Some((

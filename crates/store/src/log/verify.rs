@@ -76,11 +76,10 @@ impl<S: State> Log<S> {
         skips_unreadable: bool,
     ) -> Result<(Arc<Tip<S>>, u64)> {
         let (tip, check_more) = (self.refresh().await?, &check_more);
-        let lacks = |number: u64| stored::damaged(&self.folder, &format!("lacks slot {number}"));
         let room = &Semaphore::new(BODY_BYTES as usize);
         let read = |number| async move {
             let (slot, start) =
-                self.slots.get_with_start(number).await?.ok_or_else(|| lacks(number))?;
+                self.slots.get_with_start(number).await?.ok_or_else(|| self.gap_at(number))?;
             let mut pieces = pieces(&slot.entry);
             // Most bodies are so short that they came with their entry.
             pieces.retain(|piece| piece.cut(&start, 0).is_none());

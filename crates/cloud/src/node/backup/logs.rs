@@ -68,7 +68,11 @@ impl Copier<'_> {
             };
         let floor = with_retries(|| floor.read()).await?;
         if !(has_last || last < floor) {
-            return Err(other_store());
+            return Err(Error::Conflict(format!(
+                "{}. But if the store has only lost the end of {log}, repair it from this backup with \
+                 `cellsync verify --repair-from`",
+                other_store()
+            )));
         }
         if !self.has_copys_floor(floors).await? {
             let lacked = floors.only_copied().last().filter(|_| has_last);

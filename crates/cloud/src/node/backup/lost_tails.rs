@@ -1,7 +1,8 @@
-//! Updating a backup whose newest epochs, or newest editions of a region, the store has lost.
+//! Updating a backup whose newest epochs, editions or slots of the audit the store has lost.
 //!
-//! The store then trains or publishes again, and gives those numbers to others. So can the backup.
+//! The store then makes them again, and gives those numbers to others. So can the backup.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,9 +29,9 @@ impl Hidden for Tail {
     }
 }
 
-/// Removes those from the `copy`, where the `store` has lost no write, and says whether there were any.
-pub(super) async fn remove(store: &Store, copy: &Cloud) -> Result<bool> {
-    let to = &copy.context.store;
+/// Removes those from the `copy`, where the store that it is `from` has lost no write, and says whether there were any.
+pub(super) async fn remove(from: &Arc<Context>, copy: &Cloud) -> Result<bool> {
+    let (store, to) = (&from.store, &copy.context.store);
     if !continues(store, to, "control").await? {
         return Ok(false);
     }
@@ -51,6 +52,13 @@ pub(super) async fn remove(store: &Store, copy: &Cloud) -> Result<bool> {
     if !has_lost_writes.load(Relaxed)
         && let Some(tail) = lost_tail(store, to, "epochs").await?
         && Box::pin(without(copy, &tail).verify()).await?.faults.is_empty()
+    {
+        delete(to, &tail).await?;
+        has_any.store(true, Relaxed);
+    }
+    if !has_lost_writes.load(Relaxed)
+        && let Some(tail) = lost_tail(store, to, "audit").await?
+        && Box::pin(Cloud::alone(from.clone(), copy.cache.clone()).has_audit_of(copy)).await?
     {
         delete(to, &tail).await?;
         has_any.store(true, Relaxed);

@@ -23,8 +23,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cellsync_store::context::Context;
-use cellsync_store::log::Log;
-use cellsync_store::{AUTHORITY, Store, numbered, with_retries};
+use cellsync_store::log::{Floor, Log};
+use cellsync_store::{AUTHORITY, Store, leading_number, numbered, with_retries};
 use futures::future::RemoteHandle;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use log_ends::LogEnds;
@@ -88,7 +88,7 @@ pub(crate) async fn back_up(
         };
         match outcome {
             Err(Error::Conflict(_))
-                if !is_first && Box::pin(lost_tails::remove(&from.store, &copy())).await? =>
+                if !is_first && Box::pin(lost_tails::remove(from, &copy())).await? =>
             {
                 run().await
             }
@@ -359,7 +359,6 @@ impl Copier<'_> {
         }
         self.defer_notes(vec![format!("{log}/acknowledged").into()]).await?;
         let conflicts = self.folder(format!("{log}/conflicts"), Content::Sealed).await?;
-        self.note_obsolete(conflicts.only_copied());
         let copy_referred = || async {
             let marks = self.list_named_after_slots(&log, "marks").await?;
             self.copy_new(&marks, Content::Sealed).await?;
@@ -370,7 +369,16 @@ impl Copier<'_> {
             }
             Ok(())
         };
-        self.logs_and(&[editions_of(&name), log.clone()], copy_referred).await
+        self.logs_and(&[editions_of(&name), log.clone()], copy_referred).await?;
+        // A conflict goes with its slot, so the store has lost any other that it lacks.
+        if conflicts.only_copied().next().is_some() {
+            let floor = Floor::new(self.to.clone(), &log.into());
+            let floor = with_retries(|| floor.read()).await?;
+            self.note_obsolete(
+                conflicts.only_copied().filter(|it| leading_number(it) < Some(floor)),
+            );
+        }
+        Ok(())
     }
 
     /// Reads notes now, which the copy takes once the run has succeeded.

@@ -142,7 +142,7 @@ impl Cloud {
         Ok(doubted.filter_map(|it| Some(it.restored?.version)).max().unwrap_or(0))
     }
 
-    /// Closes a snapshot until its restore ends. A running node has stopped looking for the mark, but
+    /// Closes a store that has served until its restore ends. A running node has stopped looking for the mark, but
     /// looks again for as long as any evidence is stored, even one that proves nothing.
     pub(super) async fn close_for_restore(&self) -> Result<()> {
         let (store, path) = (&self.context.store, Path::from(EVIDENCE));
@@ -191,6 +191,8 @@ impl Cloud {
         let control = self.control.refresh().await?;
         let doubted = self.context.sightings.doubted();
         let lost = self.lost_among(&control.state, doubted.clone()).await?;
+        // Pings pass it on too, as a store that only reads can't keep it.
+        self.context.sightings.set_evidence(lost.first().cloned());
         // A restore publishes in the store, so no scratch would fit onto that.
         let is_unrestored = self.context.store.is_unrestored().await?;
         if lost.is_empty() || is_unrestored {
@@ -232,7 +234,7 @@ impl Cloud {
             Ok::<_, Error>(())
         };
         if let Err(error) = store.await {
-            tracing::warn!(%error, "couldn't tell the other nodes that the store has gone back");
+            tracing::warn!(%error, "couldn't store the evidence that the store has gone back");
         }
         Err(refusal)
     }

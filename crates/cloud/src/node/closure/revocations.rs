@@ -218,6 +218,26 @@ impl Cloud {
         Ok(())
     }
 
+    /// Takes a `backup`'s pending revocations, if the control log shows that it has yet to get them.
+    pub(in crate::node) async fn take_lost_revocations(&self, backup: &Cloud) -> Result<Vec<Path>> {
+        let mut taken = Vec::new();
+        for pending in backup.read_pending_revocations().await? {
+            let is_own =
+                |slot: &Slot<Entry>| Control::verdict_in(&slot.entry, pending.request).is_some();
+            let is_unlogged = async {
+                let since = pending.since.slot + 1..=self.control.refresh().await?.slot;
+                Ok(*since.start() >= self.control.floor().await?
+                    && self.control.find(since, is_own).await?.is_none())
+            };
+            match is_unlogged.await {
+                Ok(true) => taken.extend(self.take_note(backup, pending.path()).await?),
+                Ok(false) | Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(taken)
+    }
+
     pub(super) async fn read_pending_revocations(&self) -> Result<Vec<PendingRevocation>> {
         let store = &self.context.store;
         let read = |path: Path| async move {

@@ -12,9 +12,10 @@ use futures::TryStreamExt;
 
 use super::lost_store::{LostStore, Report, RestoredStore, TOO_OLD};
 use super::own_writes::{WriteId, WriteSet};
+use super::rewrites::Rewrites;
 use crate::control::Control;
-use crate::node::Cloud;
 use crate::node::verify::{lacks_log, short_log};
+use crate::node::{Cloud, Served};
 use crate::{Error, Result};
 
 /// The part of a lost region's log that the restored store lacks.
@@ -41,6 +42,7 @@ pub(super) struct LostRegion {
     pub chosen: RegionSettings,
     /// As in [`Survey`].
     promoted: Vec<String>,
+    rewrites: Rewrites,
     graft: Option<Graft>,
 }
 
@@ -105,7 +107,20 @@ impl Cloud {
         let (_, skipped) = lost.cloud.last_published(&lost.control.state, name).await?;
         log.set_skipped_rollbacks(skipped.clone());
         let start = common.unwrap_or(floor - 1);
-        let survey = survey(&log, start, &head, &skipped).await?;
+        let theirs = &lost.control.state;
+        let served = theirs.collection().map(|_| lost.cloud.served(theirs, name)).transpose()?;
+        // An earlier run may have grafted slots, and have stopped before it could name anything.
+        let mut rewrites = Rewrites::default();
+        if let Some(first) = backup.state.lost_times.start_of_graft_up_to(start) {
+            let mut slots = log.acts(first.max(floor)..=start);
+            while let Some(slot) = slots.try_next().await? {
+                for logged in &slot.acts {
+                    rewrites.note(logged, served.as_deref()).await?;
+                }
+            }
+        }
+        let survey =
+            survey(&log, start, &head, &skipped, (&mut rewrites, served.as_deref())).await?;
 
         let mut graft = None;
         if common == Some(backup.slot) {
@@ -144,6 +159,7 @@ impl Cloud {
             was_restored: survey.has_restore,
             chosen: survey.chosen,
             promoted: survey.promoted,
+            rewrites,
             graft,
         };
 
@@ -244,7 +260,8 @@ impl Cloud {
                 report.count(counts);
                 region.common = Some(end.slot);
             }
-            Box::pin(self.salvage(&region, lost, false, report)).await?;
+            let written_since = Box::pin(self.salvage(&region, lost, false, report)).await?;
+            report.carried.left_out.extend(region.rewrites.left_out(&region.name, &written_since));
             let slots = region.head.state.deleted_slot..=region.head.slot;
             let faults =
                 Box::pin(own.carry_conflicts(&region.log, slots, region.first_salvaged)).await?;
@@ -303,8 +320,14 @@ fn lost_end(region: &LostRegion, published: u64, lost: &LostStore<'_>) -> Option
     }
 }
 
-/// Reads the slots after `start`, with their bodies.
-async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> Result<Survey> {
+/// Reads the slots after `start`, with their bodies, and has `rewrites` take them in too.
+async fn survey(
+    log: &Arc<Region>,
+    start: u64,
+    head: &Head,
+    skipped: &[u64],
+    (rewrites, served): (&mut Rewrites, Option<&Served>),
+) -> Result<Survey> {
     let (mut slots, mut survey) = (log.acts(start + 1..=head.slot), Survey::default());
     let mut held_keys = BTreeSet::new();
     while let Some(slot) = slots.try_next().await? {
@@ -315,6 +338,7 @@ async fn survey(log: &Arc<Region>, start: u64, head: &Head, skipped: &[u64]) -> 
         }
         let (counts, one) = (&mut survey.counts, u64::from(survey.obstacle.is_none()));
         for logged in slot.acts {
+            rewrites.note(&logged, served).await?;
             match logged.act {
                 Act::Unreadable(error) => survey.damage.push(error),
                 Act::Upload(run) => {

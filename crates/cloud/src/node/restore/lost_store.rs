@@ -68,6 +68,7 @@ impl Report {
         let absorb = |(outcome, Report { carried, .. })| {
             self.count(&carried);
             self.carried.kept.extend(carried.kept);
+            self.carried.left_out.extend(carried.left_out);
             carried.faults.into_iter().for_each(|fault| self.list(fault));
             outcome
         };
@@ -169,11 +170,14 @@ impl Cloud {
             regions = self.examine_regions(&own.state, &lost, &mut report).await?;
         }
         let (lost, theirs) = (&lost, &lost.control.state);
+        Box::pin(self.note_old_decisions(&own, lost, &regions, &mut report)).await?;
         let authority = report.unless_lost("the certificates", self.newer_authority(lost).await)?;
         report.stop_unless(accepts_loss)?;
 
         let is_merged = lost.has_forked || regions.iter().any(LostRegion::needs_salvage);
-        if lost.restored == RestoredStore::Snapshot {
+        if lost.restored == RestoredStore::Snapshot
+            || !self.context.store.is_untouched_copy().await?
+        {
             self.close_for_restore().await?;
         }
         // Or else what is salvaged would be as old as the backup, once a lost slot has shown the time.

@@ -8,11 +8,15 @@
 
 mod awaited;
 mod guards;
+mod lost_notes;
 mod lost_region;
 mod lost_store;
 mod mend;
+mod old_decisions;
 mod own_writes;
 mod parting;
+mod repair;
+mod rewrites;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -98,7 +102,10 @@ impl Cloud {
         }
         let mut issued = Issued { version: above, ..Issued::default() };
         let lost_ends = match accept_loss {
-            true => Box::pin(self.accept_lost_ends(&mut issued)).await?,
+            true => {
+                let unreadable = Box::pin(self.accept_unreadable_slots()).await?;
+                [unreadable, Box::pin(self.accept_lost_ends(&mut issued)).await?].concat()
+            }
             false => Vec::new(),
         };
         Box::pin(self.check_whole()).await?;
@@ -186,6 +193,23 @@ impl Cloud {
             |name: String| async move { self.region(&name).log().remove_unfinished_graft().await };
         all_at_once(names.into_iter().map(remove).collect()).await?;
         self.control.remove_unfinished_graft().await
+    }
+
+    /// Gives up the slots that keep regions from being read or published, and names them.
+    async fn accept_unreadable_slots(&self) -> Result<Vec<String>> {
+        let control = &self.control.refresh().await?.state;
+        let give_up = |name: String| async move {
+            let (published, _) = self.last_published(control, &name).await?;
+            let slots = self.region(&name).give_up_unreadable_slots(published).await?;
+            let loss = |slot| {
+                format!("{name} has lost the writes in its slot {slot}, which can't be read")
+            };
+            Ok(Vec::from_iter(slots.into_iter().map(loss)))
+        };
+        // Other damage is for a later step to report.
+        let jobs =
+            control.regions.iter().map(|name| Box::pin(give_up(name.clone())).map(unless_damaged));
+        Ok(all_at_once(jobs.collect()).await?.into_iter().flatten().flatten().collect())
     }
 
     /// Takes back what regions have published from slots that are lost, and lists those regions.

@@ -109,7 +109,7 @@ impl LostStore<'_> {
 
     /// What it has decided after the slot `common`, if a restore has accepted a loss since. Otherwise
     /// it has taken in all that the history which it replaced had decided.
-    async fn edited_since_loss(&self, common: u64) -> Result<Option<Edited>> {
+    pub async fn edited_since_loss(&self, common: u64) -> Result<Option<Edited>> {
         let (mut edited, mut has_lost) = (Edited::default(), false);
         for number in common + 1..=self.control.slot {
             let slot = match self.cloud.control.read(number, number).await {

@@ -20,7 +20,7 @@ impl Cloud {
         let Some(tip) = self.control.seen() else { return Ok(()) };
         let Ok(vectors) = self.vectors(&tip.state) else { return Ok(()) };
         let mut outcome = Ok(());
-        for region in vectors.publisher.regions_to_repair() {
+        for region in vectors.publisher.damaged_regions() {
             let mend = async {
                 let served = self.served(&tip.state, &region)?;
                 served.publication.repair(&served.replay).await?;

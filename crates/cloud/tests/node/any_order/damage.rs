@@ -1,7 +1,5 @@
 //! Regions that have lost published blobs which are too old to be drafted again.
 
-use std::sync::Arc;
-
 use cellsync_protocol::Next;
 use object_store::ObjectStoreExt;
 
@@ -83,7 +81,7 @@ async fn a_region_that_has_lost_every_blob_stops_and_publishes_a_delete_after_a_
     let (status, answer) = node.ask("GET /v1/regions/north", Value::Null).await;
     assert!(status == 500 && answer.to_string().contains("from a backup"), "{answer}");
 
-    node.node.repair_from(Arc::new(sound.link())).await.unwrap();
+    node.node.repair(node.link.clone(), sound.objects.clone()).await.unwrap();
     node.region("north").await;
     let next = device.poll(&node, &poll).await.next;
     assert!(matches!(&next, Next::Step(step) if step.target.count == 5), "{next:?}");
@@ -147,9 +145,8 @@ async fn check_erasure_after_each_loss(deletes: &[Vec<String>], is_repaired: boo
             if is_repaired && cluster.has_stored(&ids[0]).await {
                 let faults = node.get("/v1/verify").await["faults"].to_string();
                 assert!(faults.contains(blob), "without {blob}: {faults}");
-                node.node.repair_from(Arc::new(sound.link())).await.unwrap();
-                // A node looks for a lost blob again after an hour.
-                wait(3600 + 1500).await;
+                node.node.repair(node.link.clone(), sound.objects.clone()).await.unwrap();
+                wait(1500).await;
             }
             for id in ids {
                 assert!(!cluster.has_stored(id).await, "without {blob}, the store keeps {id}");

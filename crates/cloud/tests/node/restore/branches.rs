@@ -116,7 +116,10 @@ async fn a_delete_after_a_lossy_restore_follows_a_snapshots_old_upsert_and_prece
         third.calendar.set_error_days(days[1]);
         third.upsert("north", &["b"]).await;
         third.calendar.set_error_days(0);
-        restore(&third, &older, false).await.unwrap();
+        match days {
+            [0, 0] => restore(&third, &older, false).await.unwrap(),
+            _ => restore_accepting(&third, &older, "wrongly dated").await,
+        };
         let right = if old_is_deleted { "b" } else { "a b" };
         assert_eq!(present(&third, "a b").await, right, "{days:?}");
     }

@@ -303,6 +303,7 @@ async fn a_lost_store_that_went_on_after_the_restore_gives_its_later_deletes() {
     restore(&restored, &lost, false).await.unwrap();
     node.ok(CHANGE, json!({"delete": ["b", "c"]})).await;
     restored.upsert("north", &["a", "c"]).await;
-    assert_eq!(restore(&restored, &lost, false).await.unwrap().deletes, 1);
+    // The delete of `c` is logged under a repeat of its upsert.
+    assert_eq!(restore(&restored, &lost, false).await.unwrap().deletes, 2);
     assert_eq!(present(&restored, "a b c").await, "a c");
 }

@@ -703,6 +703,24 @@ paths:
                 properties: {added: {type: integer}, changed: {type: integer}, unchanged: {type: integer}}
         "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/regions/{region}/recode:
+    parameters: [{$ref: "#/components/parameters/region"}]
+    post:
+      summary: Encodes the region again from its originals
+      description: No record changes. A large region's finer codes travel in slices. It is 409 while a node of another release runs, or while originals are lost.
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
+      responses:
+        "200":
+          description: The version in which that began, once devices can sync it, and about what is left.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version, records_left, days_left]
+                properties: {version: {type: integer}, records_left: {type: integer}, days_left: {type: integer}}
+        "202": {$ref: "#/components/responses/Running"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/regions/{region}/rollback:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:

@@ -11,7 +11,7 @@ So any fix downloads them. That is at least 96 bytes a record, or 192 MB and ove
 Nor could a better decoder do without. These codes' error is 1.23 times the least that their bits allow for Gaussian records, by the rate-distortion bound. A model of the test with Gaussian errors gets 0.814 at six bits
 a value and 0.896 at seven, and with errors at the bound only 0.844 and 0.915.
 
-An upgrade may not make the fleet download that much. An operator can do it for one region at a time, by [importing it again](../../docs/codes.md#codes-of-earlier-releases).
+An upgrade may not make the fleet download that much. An operator can do it for one region at a time, by [having it encoded again](../../docs/codes.md#codes-of-earlier-releases).
 The status [names each such region](../codes.md#telling-old-codes), which `tests/faults/upgrade/status_names_no_region_with_old_codes.py` tests.
 
 **Test.** `codes_as_wide_as_earlier_releases_made_keep_recall_behind_a_hundred_hidden_hits` is expected to fail.

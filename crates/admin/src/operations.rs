@@ -2,6 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
+/// How far a region has got with being encoded again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recoding {
+    /// The version in which that began.
+    pub version: u64,
+    /// About how many records have yet to have their turn.
+    pub records_left: u64,
+    /// About how long those take, if all get new codes.
+    pub days_left: u64,
+}
+
 /// How a retrain ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]

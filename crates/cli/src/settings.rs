@@ -65,6 +65,11 @@ pub struct Region {
     // journal/bugs/deleted-region-came-back.md.
     #[arg(long, conflicts_with_all = ["captures", "keep_captures"])]
     delete: bool,
+    /// Encode it again from its originals; tablets download the codes that get finer, 4 MB a day
+    // Off by default, as an upgrade must download nothing. It gives an earlier release's records today's
+    // recall. Turn it on for a region that the status names. See journal/finer-codes-in-slices.md.
+    #[arg(long, conflicts_with_all = ["captures", "keep_captures", "delete"])]
+    recode: bool,
     #[command(flatten)]
     cloud: Connection,
 }
@@ -74,6 +79,9 @@ impl Region {
         let cloud = self.cloud.client()?;
         if self.delete {
             return Ok(ask(cloud.delete_region(&self.name)).await?);
+        }
+        if self.recode {
+            return print_json(&ask(cloud.recode(&self.name)).await?);
         }
         let settings =
             RegionSettings { captures: self.captures, keep_captures: self.keep_captures };

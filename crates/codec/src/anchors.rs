@@ -16,6 +16,8 @@ pub type AnchorId = u32;
 /// The most anchors between a code and the origin.
 pub(crate) const MAX_DEPTH: usize = 6;
 
+const CLEARLY_FINER: f32 = 0.7;
+
 /// Consecutive ids share a page, so that a change to a clone copies little.
 const PAGE_IDS: AnchorId = 64;
 
@@ -132,6 +134,12 @@ impl Anchors {
     /// Roughly how far a code's original is from its decoded point.
     pub fn error_of(&self, code: &[u8]) -> Result<f32, CodeError> {
         Ok(Code::parse(&self.space, code)?.error(&self.space))
+    }
+
+    /// Whether a `new` code is worth sending in place of the `old` one of the same point. A bit halves an
+    /// error, and equal codes differ by a tenth or so.
+    pub fn is_clearly_finer(&self, new: &[u8], old: &[u8]) -> Result<bool, CodeError> {
+        Ok(self.error_of(new)? < CLEARLY_FINER * self.error_of(old)?)
     }
 
     #[inline(always)]

@@ -28,5 +28,8 @@ pub use recall_sample::RecallSample;
 pub use record::{Cell, CellSum, Key, MAX_ID_BYTES, MAX_PAYLOAD_BYTES, Member, Record};
 pub use score::{Estimate, Outliner, Scorer, Screen};
 pub use space::{DIMS, MAX_MAGNITUDE, Metric, Space, SpaceError, UnknownMetric, VectorError};
-pub use trial::{TrialQuery, extra_bits_needed, trial_probes};
+pub use trial::{
+    MOST_PROBED_BITS, TrialQuery, extra_bits_for_probes, extra_bits_needed, trial_loss,
+    trial_probes, weak_probes,
+};
 pub use weak_directions::least_sample;

@@ -23,7 +23,7 @@ pub struct OldSnapshot {
     loss: Option<f32>,
     measured_at: u64,
     extra_bits: u8,
-    corrected_loss: Option<f32>,
+    _corrected_loss: Option<f32>,
     pack_offset: u64,
     is_milestone: bool,
     recent_pack_bytes: f64,
@@ -46,10 +46,10 @@ impl Layout for Snapshot {
     fn from_old(old: OldSnapshot) -> Snapshot {
         let mut trees = Trees::default();
         trees.each_mut().into_iter().zip(old.trees).for_each(|(tree, old)| *tree = old);
-        let OldSnapshot { loss, measured_at, extra_bits, corrected_loss, .. } = old;
+        let OldSnapshot { loss, measured_at, extra_bits, .. } = old;
         Snapshot {
             trees,
-            codes: CodeQuality { loss, measured_at, extra_bits, corrected_loss, tried_with: None },
+            codes: CodeQuality { loss, measured_at, extra_bits, ..CodeQuality::default() },
             number: old.number,
             slot: old.slot,
             manifest: old.manifest,

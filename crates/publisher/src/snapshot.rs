@@ -10,6 +10,7 @@ use cellsync_store::Result;
 use cellsync_store::log::State;
 use serde::{Deserialize, Serialize};
 
+use super::recoding::{Recoding, Slice};
 use super::storage::{BlobId, Blobs, Extent, Tree, decode};
 
 /// How long a pack counts towards a region's rate of change.
@@ -85,15 +86,20 @@ pub struct Rollback {
 pub struct CodeQuality {
     /// The share of the true top ten that they miss, when that was last measured.
     pub loss: Option<f32>,
-    /// [`Snapshot::next_serial`] at that time.
+    /// [`Snapshot::next_serial`] at that time, less the records that have gone since.
     pub measured_at: u64,
-    /// Bits that each value gets beyond the usual.
+    /// Bits that each value has beyond the usual.
     pub extra_bits: u8,
-    /// The loss before the last of those bits, for as long as the loss is still too high.
-    pub corrected_loss: Option<f32>,
-    /// The fewest records that it has had at a check since its last trial of hard queries.
+    /// The fewest records that it has had at a trial since it last doubled.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tried_with: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recoding: Option<Recoding>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_slice: Option<Slice>,
+    /// The version that ended the last [`Recoding`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recoded_at: Option<u64>,
 }
 
 impl Snapshot {

@@ -1,51 +1,43 @@
-"""The status warns of a region's codes, and the operator does as it and the manual say: "Export it,
-delete its records, and import them again". Just after the export, a tablet deletes one capture and
-corrects another, and the cloud confirms both.
+"""The status warned of a region's codes, and said to export it, delete its records, and import them
+again. That undid whatever tablets had written since the export.
 
-The import brings the deleted capture back, also on its tablet, and puts the old capture in place of
-the correction. No command warns, and nothing is counted or listed.
+The operator does as the manual says now, while a tablet deletes one capture and corrects another.
+Half of its writes are confirmed just before the command, and half are sent only after it.
 
-Right: the delete and the correction hold, or a step is refused. It exits with 0 too if the manual
-no longer gives that remedy as it stands. With CONTROL=1 the tablet writes before the export.
+Right: the deletes and the corrections hold, and none is overruled.
 """
 
+import json
 from pathlib import Path
 
 from boots import add, delete, found
-from bucket import attempt, last_line, staged, vectors
-from steps import CONTROL
+from bucket import staged, vectors
 
 
 def main(rig, _):
-    if (
-        "| Export it, delete its records, and import them again. |"
-        not in Path("docs/operations.md").read_text()
-    ):
-        return print("the manual has another remedy")
-    node, rows = rig.node(), rig.dir / "rows.jsonl"
+    manual = Path(__file__).resolve().parents[3] / "docs/operations.md"
+    (remedy,) = (it for it in manual.read_text().splitlines() if "warning about codes" in it)
+    assert "`cellsync region R --recode`" in remedy, remedy
+    assert "import" not in remedy, remedy
+    node = rig.node()
     node.upsert("r", ["a"], vectors(1))
     tablet = rig.tablet("t", node.url)
-    add(tablet, "gone", "deleted"), add(tablet, "k", "first"), tablet.sync(60)
+    for when in ("sent", "unsent"):
+        add(tablet, f"gone-{when}", "deleted"), add(tablet, when, "first")
+    tablet.sync(60)
 
-    def write():
-        delete(tablet, "gone"), delete(tablet, "k"), add(tablet, "k", "correction"), tablet.sync(60)
+    def write(when):
+        delete(tablet, f"gone-{when}"), delete(tablet, when), add(tablet, when, "correction")
 
-    CONTROL and write()
-    rig.cli("export", "--region", "r", rows)
-    CONTROL or write()
-    for step in (
-        ["delete", "--region", "r", "--file", rows, "--yes"],
-        ["import", "--region", "r", rows],
-    ):
-        code, said = attempt(rig, *step)
-        if code:
-            return print(f"a step is refused: {last_line(said)}")
+    write("sent"), tablet.sync(60), write("unsent")
+    before = node.call("GET", "/v1/regions/r")["version"]
+    recoding = json.loads(rig.cli("region", "r", "--recode"))
+    assert recoding["version"] > before, recoding
+    assert recoding["records_left"] == 0, recoding
     status = tablet.sync(60)
-    print(
-        f"the tablet finds {found(tablet)}, with {status['overruled_writes']} overruled writes and "
-        f"{len(status['conflicts'])} conflicts"
-    )
-    return found(tablet) != {"t/k": "correction"}
+    print(f"the tablet finds {found(tablet)}, with {status['overruled_writes']} overruled writes")
+    right = {"t/sent": "correction", "t/unsent": "correction"}
+    return found(tablet) != right or status["overruled_writes"] > 0
 
 
 staged(main)

@@ -52,6 +52,12 @@ impl Client {
         Ok(self.post::<Written>(&path, &Rollback { version }).await?.version)
     }
 
+    /// Has a region encoded again from its originals, and says what is left once that has begun.
+    pub async fn recode(&self, region: &str) -> Result<crate::Recoding> {
+        let path = region_path(region, "/recode");
+        super::decode(self.send(Method::POST, &path, Bytes::new()).await?).await
+    }
+
     /// Writes a file that seeds a device with a region. A download that is cut goes on from there.
     pub async fn bundle(&self, region: &str, out: &mut (dyn Write + Send)) -> Result<()> {
         let path = region_path(region, "/bundle");

@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use super::{Client, TIMEOUT, last_segment};
 
-const LONG_ROUTES: [&str; 10] = [
+const LONG_ROUTES: [&str; 11] = [
     "import", "bundle", "export", "search", "list", "count", "lookup", "retrain", "restore",
-    "verify",
+    "verify", "recode",
 ];
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long a node may take over a check.

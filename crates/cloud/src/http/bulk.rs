@@ -101,6 +101,22 @@ pub(super) async fn preview(
     Ok(Json(served.preview_import(&parts).await?))
 }
 
+pub(super) async fn recode(
+    State(cloud): Shared,
+    Extension(access): Extension<Access>,
+    RegionName(region): RegionName,
+    repeats: Repeats,
+) -> Answer<Json<cellsync_admin::Recoding>> {
+    let control = access.control();
+    let recode = async |Attempt { ticket, earlier, .. }| match earlier {
+        Some(done) => Ok(done.version),
+        None => cloud.recode(control, &region, ticket).await,
+    };
+    let once = repeats.of_records(Action::Change, &region, b"recode");
+    let version = cloud.once(once, recode).await?;
+    Ok(Json(cloud.recoding(control, &region, version).await?))
+}
+
 pub(super) async fn rollback(
     State(cloud): Shared,
     Extension(access): Extension<Access>,

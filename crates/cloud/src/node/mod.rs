@@ -21,6 +21,7 @@ mod old_nodes;
 mod once;
 mod overdue;
 mod reachability;
+mod recoding;
 mod region_deletion;
 mod restore;
 mod revocation;

@@ -99,7 +99,7 @@ impl Cloud {
         Ok(())
     }
 
-    /// Finishes any rollout that a dead node left, and starts one when it is due.
+    /// Finishes any rollout that a dead node left, and starts one when it is due. It also sends finer codes.
     async fn keep_up_epochs(self: &Arc<Self>) -> Result<()> {
         let control = &self.control.refresh().await?.state;
         if control.collection().is_none() {
@@ -118,10 +118,12 @@ impl Cloud {
             if number > head.state.epoch {
                 self.publish_here(control, &region, number).await?;
             }
-            Ok(match served.publication.published(0).await? {
-                known if known.slot >= head.slot => known.outgrown,
-                _ => served.publish_all().await?.outgrown,
-            })
+            let published = match served.publication.published(0).await? {
+                known if known.slot >= head.slot => known,
+                _ => served.publish_all().await?,
+            };
+            self.send_slice(&served, &region, &published).await?;
+            Ok(published.outgrown)
         });
         let outgrown = outgrown.await.contains(&true);
         let interval_ms = self.context.tuning.retrain_interval.as_millis() as u64;

@@ -22,6 +22,7 @@ mod openapi;
 mod overload;
 mod promotions;
 mod races;
+mod recoding;
 mod regions;
 mod restore;
 mod rig;

@@ -31,13 +31,15 @@ pub struct Budget {
     pub extra_bits: u8,
     /// More bits for the fresh points alone. Unlike `extra_bits`, these make no settled code too coarse.
     pub fresh_bits: u8,
+    /// So many of `extra_bits` are still on their way to the settled codes, which are not too coarse for that.
+    pub awaited_bits: u8,
 }
 
 impl Budget {
     /// That of a region with so many `records` of `dim` values, whose recall checks have called for `extra_bits`.
     pub fn of_region(dim: usize, records: u64, extra_bits: u8) -> Budget {
         let fresh_bits = if dim < PADDED_DIM { 0 } else { REGION_SPARE_BITS };
-        Budget { records, extra_bits, fresh_bits }
+        Budget { records, extra_bits, fresh_bits, awaited_bits: 0 }
     }
 
     /// What tolerances are divided by, in a group of `count` points.

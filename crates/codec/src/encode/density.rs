@@ -48,14 +48,25 @@ pub(super) struct Neighbourhood {
     pub balls: Vec<Ball>,
     /// The largest error that its code may have.
     pub tolerance: f32,
+    /// The bits that it gets beyond that.
+    pub spare_bits: usize,
+    /// Whether it is a [hard query](super::ties), or among the hits of one.
+    pub is_hard: bool,
     /// The centre of the [thin shell](super::shells) that it lies in, if any.
     pub shell_centre: Option<Rc<[f32]>>,
     /// The point's own position in its group, and its squared distance to each member.
     position: usize,
-    squares: Vec<f32>,
+    pub squares: Vec<f32>,
 }
 
 impl Neighbourhood {
+    /// Keeps its code's error under `most`. Spare bits can't be relied on for that, as the widest code has none.
+    pub fn limit_error(&mut self, most: f32) {
+        if most < self.tolerance / (1 << self.spare_bits) as f32 {
+            (self.tolerance, self.spare_bits) = (most, 0);
+        }
+    }
+
     /// The positions of the members of `group` whose [`distance`] is within `radius`. A swollen cell
     /// fits no cache, so only those that rounding leaves in doubt are measured again.
     pub fn within(&self, group: &Group, radius: f32) -> Vec<usize> {
@@ -105,6 +116,8 @@ pub(super) fn survey(
             neighbourhoods.push(Neighbourhood {
                 balls,
                 tolerance,
+                spare_bits: group.spare_bits,
+                is_hard: false,
                 shell_centre: None,
                 position,
                 squares,
@@ -146,7 +159,7 @@ pub(super) fn least_tolerance(distance: f32) -> f32 {
 }
 
 /// Below this error in a point of some `length`, rounding is all there is.
-fn floor(length: f32) -> f32 {
+pub(super) fn floor(length: f32) -> f32 {
     (length * f32::EPSILON / 8.0).max(1e-30)
 }
 

@@ -1,7 +1,8 @@
 //! Choosing an anchor and a width for each point.
 //!
-//! [`density`] finds how large an error each point can bear, [`placement`] finds the anchor that
-//! makes that cheapest, and [`viterbi`] writes the bits. All pairs of a group are compared, so exact
+//! [`density`] finds how large an error each point can bear, [`ties`] tries that on the group's own
+//! records, [`placement`] finds the anchor that makes it cheapest, and [`viterbi`] writes the bits.
+//! All pairs of a group are compared, so exact
 //! copies are taken as one point, and a group that is still big is cut into parts.
 
 mod axes;
@@ -14,6 +15,7 @@ mod placement;
 mod rivals;
 mod shells;
 mod spare_bits;
+mod ties;
 mod viterbi;
 
 use std::collections::BTreeSet;
@@ -53,9 +55,14 @@ pub struct Encoded {
     pub codes: Vec<Vec<u8>>,
     /// New anchors that those codes need, with consecutive rising ids.
     pub anchors: Vec<(AnchorId, Bytes)>,
-    /// Positions of settled codes whose neighbourhood is now too dense for them, rising. To mend
-    /// one, encode the group again with its original among the fresh points.
+    /// Positions of settled codes whose neighbourhood now seems too dense for them, rising. To mend
+    /// one, encode the group again with its original among the fresh points, and take the new code
+    /// if it [is clearly finer](Anchors::is_clearly_finer).
     pub too_coarse: Vec<usize>,
+    /// Those of them that only seem to nearly tie for a query. Their new codes are needed if they then prove hard.
+    pub doubted: Vec<usize>,
+    /// For each fresh point, whether it takes part in many near-ties.
+    pub is_hard: Vec<bool>,
 }
 
 impl Encoded {
@@ -104,13 +111,18 @@ pub fn encode_group_within(
     let fresh = Copies::among(fresh.chunks(anchors.space().width()));
     let settled = Copies::among(settled.iter().copied());
     let group = Group::new(anchors, &settled, &fresh, budget);
-    let Encoded { codes, anchors, too_coarse } = encode(anchors, first_free, group, MAX_CUTS);
-    let too_coarse = BTreeSet::from_iter(too_coarse);
-    let is_too_coarse = |&at: &usize| too_coarse.contains(&settled.kinds[at]);
+    let Encoded { codes, anchors, too_coarse, doubted, is_hard } =
+        encode(anchors, first_free, group, MAX_CUTS);
+    let (crowded, doubted) = (BTreeSet::from_iter(too_coarse), BTreeSet::from_iter(doubted));
+    let positions = |kinds: BTreeSet<usize>| {
+        (0..settled.kinds.len()).filter(|&at| kinds.contains(&settled.kinds[at])).collect()
+    };
     Encoded {
         codes: fresh.kinds.iter().map(|&kind| codes[kind].clone()).collect(),
         anchors,
-        too_coarse: (0..settled.kinds.len()).filter(is_too_coarse).collect(),
+        too_coarse: positions(&crowded | &doubted),
+        doubted: positions(&doubted - &crowded),
+        is_hard: fresh.kinds.iter().map(|&kind| is_hard[kind]).collect(),
     }
 }
 
@@ -125,6 +137,8 @@ struct Group {
     fineness: f32,
     /// [`Budget::spare_bits`].
     spare_bits: usize,
+    /// How many times its tolerance a settled code's error may be.
+    slack: f32,
     /// Whether its codes are a region's. Others have spare bits, and need no search for shells.
     is_in_region: bool,
     /// Whether an island counts as a crowd. Only under l2 does a shell fall into many cells, and narrow
@@ -195,6 +209,7 @@ impl Group {
             fresh,
             fineness,
             spare_bits,
+            slack: SLACK * (1 << budget.awaited_bits.min(16)) as f32,
             is_in_region: budget.records > 0,
             heeds_islands: anchors.space().metric() == Metric::L2 && width > budget::NARROW,
             distance_without_huge: None,
@@ -275,24 +290,31 @@ fn encode(anchors: &Anchors, first_free: AnchorId, mut group: Group, cuts: usize
         if group.is_in_region && anchors.space().metric() != Metric::Dot {
             shells::mark(anchors.space(), &mut group, &mut neighbourhoods);
         }
-        let encoded = placement::encode(anchors, first_free, &group, &neighbourhoods);
-        return Encoded {
-            too_coarse: too_coarse(&group, &neighbourhoods, &nearest_fresh),
-            ..encoded
+        let too_coarse = too_coarse(&group, &neighbourhoods, &nearest_fresh);
+        let doubted = match group.is_in_region {
+            true => ties::mark(anchors.space(), &group, &mut neighbourhoods),
+            false => Vec::new(),
         };
+        let is_hard = neighbourhoods.iter().map(|around| around.is_hard).collect();
+        let encoded = placement::encode(anchors, first_free, &group, &neighbourhoods);
+        return Encoded { too_coarse, doubted, is_hard, ..encoded };
     }
     let mut parts = group.cut(cuts);
     parts.retain(|part| part.first().is_some_and(|&first| first < group.fresh));
     let encode_part =
         |part: &Vec<usize>| encode(anchors, first_free, group.part(part), cuts.saturating_sub(1));
     let outcomes: Vec<_> = parts.par_iter().map(encode_part).collect();
-    let mut whole = Encoded { codes: vec![Vec::new(); group.fresh], ..Encoded::default() };
+    let (codes, is_hard) = (vec![Vec::new(); group.fresh], vec![false; group.fresh]);
+    let mut whole = Encoded { codes, is_hard, ..Encoded::default() };
     for (part, mut outcome) in parts.into_iter().zip(outcomes) {
         outcome.renumber(first_free + whole.anchors.len() as AnchorId);
         whole.anchors.extend(outcome.anchors);
         whole.too_coarse.extend(outcome.too_coarse);
-        for (position, code) in part.into_iter().zip(outcome.codes) {
-            whole.codes[position] = code;
+        whole.doubted.extend(outcome.doubted);
+        for (position, coded) in
+            part.into_iter().zip(outcome.codes.into_iter().zip(outcome.is_hard))
+        {
+            (whole.codes[position], whole.is_hard[position]) = coded;
         }
     }
     whole
@@ -305,7 +327,7 @@ fn too_coarse(
     fresh: &[Neighbourhood],
     nearest_fresh: &[(f32, usize)],
 ) -> Vec<usize> {
-    let exceeds = |i: usize, tolerance: f32| group.members[i].error > SLACK * tolerance;
+    let exceeds = |i: usize, tolerance: f32| group.members[i].error > group.slack * tolerance;
     let suspect = |&i: &usize| {
         let (distance, nearest) = nearest_fresh[i];
         let distance = distance.sqrt().min(group.distance_without_huge.unwrap_or(f32::INFINITY));
@@ -321,7 +343,7 @@ fn too_coarse_among(group: &Group, suspects: &[usize], cuts: usize) -> Vec<usize
     if suspects.len() * group.len() <= MAX_PAIRS {
         let surveyed = suspects.iter().zip(density::survey(group, suspects).0);
         return surveyed
-            .filter(|(i, around)| group.members[**i].error > SLACK * around.tolerance)
+            .filter(|(i, around)| group.members[**i].error > group.slack * around.tolerance)
             .map(|(&i, _)| group.members[i].position)
             .collect();
     }

@@ -75,7 +75,7 @@ pub(super) fn encode(
     placement.try_anchor(&Vec::from_iter(0..group.len()));
     placement.anchor_bursts();
     let codes = (0..group.fresh).map(|i| placement.code(i)).collect();
-    Encoded { codes, anchors: placement.added, too_coarse: Vec::new() }
+    Encoded { codes, anchors: placement.added, ..Encoded::default() }
 }
 
 /// The origin, and every anchor that the settled codes need.
@@ -267,7 +267,7 @@ impl Placement<'_> {
                 self.add_site(point, tolerance * (1 << (BITS_AFTER_OWN_ANCHOR - 1)) as f32);
         }
         let (spare, centre) =
-            (self.group.spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
+            (self.neighbourhoods[i].spare_bits, self.neighbourhoods[i].shell_centre.as_deref());
         let axes = outstanding_axes(self.space, point, &self.discrete_dimensions);
         let (quantized, _) = self.quantize(point, choice.site, tolerance, spare, centre, &axes);
         let residual = quantized.coded();

@@ -109,7 +109,7 @@ fn probes_show_what_a_thin_shell_costs_queries_near_its_centre() {
 fn more_suspects_than_can_be_compared_in_pairs_are_all_surveyed() {
     let region = Region::of(Metric::L2, &nested(&[0.0; 64], &[(2500, 1.0)], &mut seeded(10)));
     let codes = Vec::from_iter(region.codes.iter().map(Vec::as_slice));
-    let finer = Budget { records: 0, extra_bits: 3, fresh_bits: 0 };
+    let finer = Budget { records: 0, extra_bits: 3, ..Budget::default() };
     let encoded = encode_group_within(&region.anchors, 1 << 20, &codes, &region.points[0], finer);
     assert!(encoded.too_coarse.len() > 2400 && encoded.too_coarse.is_sorted());
 }

@@ -137,7 +137,7 @@ fn each_extra_bit_halves_the_error() {
             0,
             &[],
             &region.points.concat(),
-            Budget { records: 0, extra_bits, fresh_bits: 0 },
+            Budget { records: 0, extra_bits, ..Budget::default() },
         );
         encoded.anchors.into_iter().for_each(|(id, anchor)| anchors.insert(id, anchor).unwrap());
         let mut decoded = [0.0; DIM];
@@ -276,7 +276,7 @@ fn a_huge_region_saves_bytes_only_where_neighbours_stand_out() {
         let [small, huge] = [1000, 2_000_000].map(|records| {
             let (none, budget) = (
                 Anchors::new(region.space.clone()),
-                Budget { records, extra_bits: 0, fresh_bits: 0 },
+                Budget { records, extra_bits: 0, ..Budget::default() },
             );
             encode_group_within(&none, 0, &[], &region.points.concat(), budget).codes.concat().len()
         });

@@ -28,7 +28,7 @@ impl Region {
     pub fn new(dim: usize, metric: Metric) -> Region {
         let space = Space::new(dim, metric, 1).unwrap();
         let anchors = Anchors::new(space.clone());
-        let budget = Budget { records: 1, extra_bits: 0, fresh_bits: 0 };
+        let budget = Budget { records: 1, extra_bits: 0, ..Budget::default() };
         Region { space, anchors, points: Vec::new(), codes: Vec::new(), mended: 0, budget }
     }
 
@@ -62,7 +62,7 @@ impl Region {
             }))
         };
         let kinds = Vec::from_iter(trial_probes(space, &points.concat()).iter().map(with_hits));
-        let extra_bits = extra_bits_needed(space, &points.concat(), &kinds, budget, 0.025);
+        let extra_bits = extra_bits_needed(space, &points.concat(), &kinds, budget, 0.025, 0.025);
         region.budget = Budget { extra_bits, ..budget };
         region.add(vectors);
         region
@@ -96,8 +96,8 @@ impl Region {
         self.points.extend(vectors.iter().map(|vector| self.project(vector)).collect::<Vec<_>>());
         let mut fresh = Vec::from_iter(first..self.points.len());
         let mut encoded = self.encode(&settled, &fresh);
+        let doubted = Vec::from_iter(encoded.doubted.iter().map(|&position| settled[position]));
         if !encoded.too_coarse.is_empty() {
-            self.mended += encoded.too_coarse.len();
             fresh.extend(encoded.too_coarse.iter().rev().map(|&position| settled.remove(position)));
             encoded = self.encode(&settled, &fresh);
         }
@@ -106,8 +106,13 @@ impl Region {
         }
         self.codes.resize(self.points.len(), Vec::new());
         assert_eq!(encoded.codes.len(), fresh.len());
-        for (row, code) in fresh.into_iter().zip(encoded.codes) {
+        for ((row, code), is_hard) in fresh.into_iter().zip(encoded.codes).zip(encoded.is_hard) {
             self.anchors.check(&code).unwrap();
+            let is_finer = || self.anchors.is_clearly_finer(&code, &self.codes[row]).unwrap();
+            if row < first && !(is_finer() && (is_hard || !doubted.contains(&row))) {
+                continue;
+            }
+            self.mended += usize::from(row < first);
             self.codes[row] = code;
         }
     }

@@ -6,13 +6,12 @@
 
 use std::sync::Arc;
 
-use cellsync_codec::{Metric, OddPoints, Space, odd_points};
+use cellsync_codec::{MOST_PROBED_BITS, Metric, OddPoints, Space, odd_points};
 use cellsync_store::Result;
 use rayon::prelude::*;
 
 use super::Draft;
 use super::ground_truth::spread;
-use super::recall_check::MOST_EXTRA_BITS;
 use crate::metadata::points_of;
 use crate::snapshot::{Coded, IdHash};
 use crate::storage::{Entry, decode};
@@ -120,9 +119,10 @@ impl Draft<'_> {
         let (space, sample) = (self.shared.space.clone(), originals.clone());
         let odd = self.shared.offload(move || odd_among(&space, &sample)).await?;
         let queries = Arc::from_iter(odd.map(|odd| odd.probes));
-        for fresh_bits in 1..=MOST_EXTRA_BITS.saturating_sub(self.snapshot.codes.extra_bits) {
+        for fresh_bits in 1..=MOST_PROBED_BITS.saturating_sub(self.snapshot.codes.wanted_bits()) {
             let coded = self.coded_entries(&originals).await?;
-            let loss = self.loss(Arc::clone(&queries), originals.clone(), coded.clone()).await?;
+            let losses = self.losses_of(Arc::clone(&queries), originals.clone(), coded.clone());
+            let loss = losses.await?.into_iter().fold(0.0, f32::max);
             if loss <= self.shared.tuning.most_code_loss {
                 break;
             }

@@ -56,11 +56,13 @@ impl Draft<'_> {
     /// Takes in `commits` of `history`, which end at its version.
     pub async fn apply(&mut self, commits: &[Commit], history: &dyn History) -> Result<()> {
         self.replace_losses(history).await?;
-        if has_empty_version(&self.snapshot, commits) {
+        let has_empty_version = has_empty_version(&self.snapshot, commits);
+        if has_empty_version {
             self.salvage_originals().await?;
         }
         let is_new_version = self.version > self.snapshot.manifest.version;
-        if is_new_version && commits.iter().all(|commit| commit.to_whole_region().is_none()) {
+        let is_ordinary = commits.iter().all(|commit| commit.to_whole_region().is_none());
+        if is_new_version && is_ordinary {
             Box::pin(self.settle_pending_payloads()).await?;
         }
         let first_serial = self.snapshot.next_serial;
@@ -98,11 +100,20 @@ impl Draft<'_> {
         self.write(net).await?;
         Box::pin(self.write_replayed(unshared)).await?;
         self.snapshot.slot = last;
-        if is_new_version && !self.losses.originals {
-            self.check_recall(first_serial).await
-        } else {
-            Ok(())
+        // An epoch's pack lists a move for each record that tablets have, and so can replace none.
+        if !is_new_version || self.epoch != self.snapshot.manifest.epoch {
+            return Ok(());
         }
+        if is_ordinary {
+            self.count_shrinkage();
+        }
+        if !self.losses.originals {
+            Box::pin(self.check_recall(first_serial)).await?;
+        }
+        if is_ordinary && has_empty_version {
+            Box::pin(self.recode_slice()).await?;
+        }
+        Ok(())
     }
 
     /// Makes `changes` to what the trees hold. Packed captures are unpacked a batch at a time.

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use cellsync_codec::{
-    AnchorId, Anchors, Budget, Cell, Encoded, Record, encode_group_within, likely_rivals,
+    AnchorId, Anchors, Budget, Cell, Encoded, Key, Record, encode_group_within, likely_rivals,
 };
 use cellsync_store::context::PublishTuning;
 use cellsync_store::{Error, Result};
@@ -21,7 +21,7 @@ use super::Draft;
 use super::collisions::make_digests_distinct;
 use super::fingerprints::Fingerprints;
 use super::route::Arrivals;
-use crate::metadata::{Router, points, project};
+use crate::metadata::{Router, malformed, points, project};
 use crate::publish::SWOLLEN;
 use crate::snapshot::{Coded, IdHash, Original};
 use crate::storage::{Blobs, Chunk, Entry, decode, decode_each, encode};
@@ -45,6 +45,10 @@ struct Arrival {
     id: IdHash,
     serial: u64,
     original: Bytes,
+    /// Its entry in the tree of cells, if it has a code already. That stays unless the new one is clearly finer.
+    old: Option<Bytes>,
+    /// Whether that code also stays unless it proves hard.
+    is_doubted: bool,
 }
 
 /// Spilled records that fit in memory.
@@ -74,16 +78,14 @@ struct Group {
 }
 
 impl Draft<'_> {
-    /// Inserts the [`Fresh`] records that `arrivals` has spilled.
+    /// Inserts the [`Fresh`] records that `arrivals` has spilled. One that is in its cell already only gets a finer code.
     pub(super) async fn encode(&mut self, arrivals: Arrivals) -> Result<()> {
         self.encode_finer(arrivals, 0).await
     }
 
     /// Inserts those records with `fresh_bits` more bits a value than the rest of the region gets.
     pub(super) async fn encode_finer(&mut self, arrivals: Arrivals, fresh_bits: u8) -> Result<()> {
-        let records = self.metadata.count() + arrivals.count;
-        let mut budget =
-            Budget::of_region(self.shared.space.dim(), records, self.snapshot.codes.extra_bits);
+        let mut budget = self.budget(arrivals.count);
         budget.fresh_bits += fresh_bits;
         let (blobs, router) = (self.blobs.clone(), self.router().await?);
         let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();
@@ -156,10 +158,16 @@ impl Draft<'_> {
         for (cell, &group) in &group_of {
             groups[group].fresh.extend(fresh.remove(cell).unwrap_or_default());
         }
+        let places = groups.iter().flat_map(|group| group.fresh.iter().enumerate());
+        let places = BTreeMap::from_iter(places.map(|(at, it)| (it.id.within(it.cell), at)));
         let ranges = group_of.keys().map(|&cell| IdHash::range(cell)).collect();
         for (key, coded) in self.snapshot.trees.cells.read(&self.blobs, ranges).await? {
             if !self.edits.cells.contains_key(&key) {
-                groups[group_of[&IdHash::split(key).0]].settled.push((key, coded));
+                let group = &mut groups[group_of[&IdHash::split(key).0]];
+                match places.get(&key) {
+                    Some(&at) => group.fresh[at].old = Some(coded),
+                    None => group.settled.push((key, coded)),
+                }
             }
         }
         Ok(groups)
@@ -170,7 +178,9 @@ impl Draft<'_> {
         for Group { fresh, encoded, .. } in groups {
             let mut encoded = encoded.unwrap_or_default();
             encoded.renumber(self.snapshot.next_anchor);
+            let is_recoding = fresh.iter().any(|arrival| arrival.old.is_some());
             for (id, anchor) in encoded.anchors {
+                self.recoded_bytes += if is_recoding { anchor.len() as u64 } else { 0 };
                 self.add_anchor(id, anchor)?;
             }
             let serials = fresh.iter().map(|arrival| arrival.serial.into()).collect();
@@ -179,7 +189,16 @@ impl Draft<'_> {
                 let Original { id, payload, .. } = decode(&arrival.original)?;
                 let payload = pending.get(&arrival.serial.into()).map_or(payload, String::as_str);
                 let coded = Coded { serial: arrival.serial, record: Record { id, payload, code } };
-                self.insert(arrival.cell, arrival.id, encode(&coded))?;
+                let coded = encode(&coded);
+                if let Some(old) = &arrival.old {
+                    let old = decode::<Coded>(old)?.record;
+                    if old.code == code {
+                        continue;
+                    }
+                    self.remove(arrival.cell, arrival.id, &old);
+                    self.recoded_bytes += (coded.len() + size_of::<Key>()) as u64;
+                }
+                self.insert(arrival.cell, arrival.id, coded)?;
             }
         }
         self.flush_if_large().await
@@ -204,8 +223,8 @@ impl Draft<'_> {
         async move { shared.offload(work).await }
     }
 
-    /// Removes each code that has proved too coarse, and adds its original to its group's fresh.
-    async fn unsettle_coarse(&mut self, groups: &mut [Group]) -> Result<()> {
+    /// Adds the original of each code that seems too coarse to its group's fresh.
+    async fn unsettle_coarse(&self, groups: &mut [Group]) -> Result<()> {
         let mut coarse = BTreeMap::new();
         for (number, group) in groups.iter_mut().enumerate() {
             let Some(encoded) = group.encoded.take_if(|encoded| !encoded.too_coarse.is_empty())
@@ -214,9 +233,9 @@ impl Draft<'_> {
             };
             for &position in encoded.too_coarse.iter().rev() {
                 let (key, coded) = group.settled.swap_remove(position);
-                let ((cell, id), Coded { serial, record }) = (IdHash::split(key), decode(&coded)?);
-                self.remove(cell, id, &record);
-                coarse.insert(u128::from(serial), (number, cell, id));
+                let is_doubted = encoded.doubted.binary_search(&position).is_ok();
+                let serial = u128::from(decode::<Coded>(&coded)?.serial);
+                coarse.insert(serial, (number, key, coded, is_doubted));
             }
         }
         let serials = Vec::from_iter(coarse.keys().copied());
@@ -224,10 +243,18 @@ impl Draft<'_> {
         if originals.len() != serials.len() {
             return Err(Error::Damaged("a published record has no original".into()));
         }
-        for ((serial, original), (group, cell, id)) in
+        for ((serial, original), (group, key, coded, is_doubted)) in
             originals.into_iter().zip(coarse.into_values())
         {
-            groups[group].fresh.push(Arrival { cell, id, serial: serial as u64, original });
+            let ((cell, id), serial) = (IdHash::split(key), serial as u64);
+            groups[group].fresh.push(Arrival {
+                cell,
+                id,
+                serial,
+                original,
+                old: Some(coded),
+                is_doubted,
+            });
         }
         Ok(())
     }
@@ -261,6 +288,14 @@ impl Group {
         let settled = Vec::from_iter(codes.iter().map(AsRef::as_ref));
         let mut encoded = encode_group_within(anchors, first_free, &settled, &fresh, budget);
         fingerprints.publish(&mut encoded.codes);
+        for (at, (arrival, code)) in self.fresh.iter().zip(&mut encoded.codes).enumerate() {
+            let Some(old) = &arrival.old else { continue };
+            let old = decode::<Coded>(old)?.record.code;
+            let is_needed = !arrival.is_doubted || encoded.is_hard[at];
+            if !is_needed || !anchors.is_clearly_finer(code, old).map_err(malformed)? {
+                *code = old.to_vec();
+            }
+        }
         make_digests_distinct(&records, &originals, &mut encoded.codes);
         self.encoded = Some(encoded);
         Ok(())
@@ -283,7 +318,14 @@ async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
             for one in decode_each(&bytes) {
                 let Fresh { id, serial, original } = one?;
                 let original = bytes.slice_ref(original);
-                fresh.entry(cell).or_default().push(Arrival { cell, id, serial, original });
+                fresh.entry(cell).or_default().push(Arrival {
+                    cell,
+                    id,
+                    serial,
+                    original,
+                    old: None,
+                    is_doubted: false,
+                });
             }
         }
         Ok(Some(Loaded { fresh, cells, is_cut }))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::iter::{once, repeat_n};
 use std::sync::Arc;
 
-use cellsync_codec::{Probes, Space, least_sample, probes, trial_probes};
+use cellsync_codec::{Probes, Space, least_sample, probes, trial_probes, weak_probes};
 use cellsync_store::{Error, Result};
 use rayon::prelude::*;
 
@@ -22,24 +22,18 @@ const NEIGHBOURS: usize = 33;
 /// For each query, the distances and serial numbers of its nearest originals so far.
 pub type Nearest = Vec<Vec<(f32, u128)>>;
 
-/// What a ground truth is for.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Purpose {
-    Check,
-    /// A [trial](super::trial), and then the check.
-    Trial,
-}
-
 pub struct GroundTruth {
     /// Some of the region's own points, and then any [`probes`].
     pub queries: Arc<[Probes]>,
-    /// Further queries, until they are [taken](GroundTruth::take_trial).
+    /// The queries of the [trial](super::trial), until they are [taken](GroundTruth::take_trial).
     trial: Vec<Probes>,
     /// The serial numbers of originals that stand for the rest. Where many tie, those may be rivals too.
     sampled: Vec<u128>,
     nearest: Nearest,
     /// How many nearest originals each query needs.
     depths: Vec<usize>,
+    /// The lowest serial number that each query is asked of.
+    floors: Vec<u128>,
     width: usize,
 }
 
@@ -50,19 +44,15 @@ impl GroundTruth {
         blobs: &Blobs,
         originals: &Tree,
         end: u64,
-        purpose: Purpose,
     ) -> Result<GroundTruth> {
         let blocks = originals.block_ranges(blobs).await?;
-        let (space, mut read) = (shared.space.clone(), QUERIES);
-        if purpose == Purpose::Trial {
-            // Long vectors need more blocks to show their weak directions. Half as many again is ample.
-            let entries: u64 = originals.runs().iter().map(|run| run.entries).sum();
-            let needed = 3 * least_sample(&space) * blocks.len() / (2 * entries as usize).max(1);
-            read = read.max(needed.min(shared.tuning.batch_bytes / shared.tuning.block_bytes));
-        }
+        // Long vectors need more blocks for each half to show its weak directions.
+        let (space, tuning) = (shared.space.clone(), &shared.tuning);
+        let entries: u64 = originals.runs().iter().map(|run| run.entries).sum();
+        let needed = 5 * least_sample(&space) * blocks.len() / (2 * entries as usize).max(1);
+        let read = QUERIES.max(needed.min(tuning.batch_bytes / tuning.block_bytes));
         let read = originals.read(blobs, spread(&blocks, read)).await?;
-        let mut truth =
-            shared.offload(move || GroundTruth::of_sample(&space, &read, purpose)).await?;
+        let mut truth = shared.offload(move || GroundTruth::of_sample(&space, &read)).await?;
 
         let mut scan = originals.scan(0, shared.tuning.batch_bytes / 2).before(end.into());
         let mut next = scan.next(blobs).await?;
@@ -83,12 +73,15 @@ impl GroundTruth {
         Ok(truth)
     }
 
-    fn of_sample(space: &Space, read: &[Entry], purpose: Purpose) -> Result<GroundTruth> {
-        let mut trial = Vec::new();
-        if purpose == Purpose::Trial {
-            let sample = spread(read, SAMPLED.max(2 * least_sample(space)));
-            trial = trial_probes(space, &points_of(space, &sample)?);
-        }
+    fn of_sample(space: &Space, read: &[Entry]) -> Result<GroundTruth> {
+        let points = |some| points_of(space, &spread(some, SAMPLED.max(2 * least_sample(space))));
+        let mut trial = trial_probes(space, &points(read)?);
+        // The last few records that an older kind leaves would hide the weak directions of its successors.
+        let newer = &read[read.len() / 2..];
+        let of_newer = weak_probes(space, &points(newer)?);
+        let newer_count = of_newer.as_ref().map_or(0, |it| it.points.len() / space.width());
+        trial.extend(of_newer);
+
         let sample = &spread(read, SAMPLED);
         let probes = probes(space, &points_of(space, sample)?);
         let sampled = sample.iter().map(|entry| entry.0).filter(|_| !probes.is_empty()).collect();
@@ -99,8 +92,10 @@ impl GroundTruth {
             .chain(&trial)
             .flat_map(|kind| repeat_n(kind.hidden + NEIGHBOURS, kind.points.len() / space.width()));
         let depths = Vec::from_iter(depths);
+        let mut floors = vec![0; depths.len() - newer_count];
+        floors.resize(depths.len(), newer.first().map_or(0, |entry| entry.0));
         let (nearest, width) = (vec![Vec::new(); depths.len()], space.width());
-        Ok(GroundTruth { queries, trial, sampled, nearest, depths, width })
+        Ok(GroundTruth { queries, trial, sampled, nearest, depths, floors, width })
     }
 
     /// Those of some `originals`, which have these `points`, that are worth an [`GroundTruth::add`].
@@ -117,7 +112,8 @@ impl GroundTruth {
             let score = |at: usize| {
                 (space.distance(query, &points[at * width..][..width]), originals[at].0)
             };
-            let scored = candidates.into_iter().map(|at| score(at as usize));
+            let asked = candidates.into_iter().map(|at| at as usize);
+            let scored = asked.filter(|&at| originals[at].0 >= self.floors[number]).map(score);
             let mut found = Vec::from_iter(scored.filter(|one| one.0 <= limits[number]));
             keep_nearest(&mut found, self.depths[number]);
             found
@@ -138,6 +134,7 @@ impl GroundTruth {
         let count = |kind: &Probes| kind.points.len() / self.width;
         let checked = self.queries.iter().map(count).sum();
         self.depths.truncate(checked);
+        self.floors.truncate(checked);
         let mut nearest = self.nearest.split_off(checked).into_iter();
         let with_hits = |kind: Probes| {
             let hits = Vec::from_iter(nearest.by_ref().take(count(&kind)).map(|mut found| {

@@ -50,11 +50,6 @@ impl Draft<'_> {
         self.delete(&replaced, &BTreeMap::new()).await?;
         drop(replaced);
 
-        // An earlier release may have coded these, and importing them again is how that is mended.
-        let kept = rows.iter().filter(|row| matches!(row, Difference::Same | Difference::Payload));
-        let measured_at = &mut self.snapshot.codes.measured_at;
-        *measured_at = measured_at.saturating_sub(kept.count() as u64);
-
         let adopts = rows.iter().all(|row| matches!(row, Difference::Added | Difference::Vector));
         let mut captures = ImportedCaptures::new(times, self.shared.dtype);
         let (run, patches) = match adopts {
@@ -76,14 +71,10 @@ impl Draft<'_> {
         self.writer.upload_all().await?;
 
         if self.is_recall_check_due(run.entries) && !self.losses.originals {
-            let purpose = self.next_purpose(run.entries);
-            self.truth = Some(self.ground_truth_before(run.first as u64, purpose).await?);
+            self.truth = Some(self.ground_truth_before(run.first as u64).await?);
         }
         let arrivals = self.route_all(Some(run).into(), adopts.then_some(&mut captures)).await?;
-        // Any other trial is left to the recall check, which encodes the earlier records again too.
-        if self.is_first_import(arrivals.count) {
-            Box::pin(self.try_hard_queries(arrivals.count)).await?;
-        }
+        Box::pin(self.try_hard_queries(run.first as u64)).await?;
         self.encode(arrivals).await?;
         self.salvage_originals().await?;
         self.stamp_imported(captures).await

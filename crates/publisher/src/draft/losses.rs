@@ -98,7 +98,10 @@ impl Draft<'_> {
         }
         if codes && !originals {
             tracing::warn!(region = self.region.name, "encoding a region again, as codes are lost");
-            self.encode_anew().await?;
+            self.drop_codes();
+            self.snapshot.codes.end_recoding(self.version);
+            let arrivals = self.route_all(self.snapshot.trees.originals.clone(), None).await?;
+            self.encode(arrivals).await?;
             self.check_batches(0, RegionCheck::NotDue).await?;
             self.flush().await?;
         }

@@ -16,6 +16,7 @@ mod losses;
 mod pack;
 mod pending_payloads;
 mod recall_check;
+mod recoding;
 mod repartition;
 mod rollback;
 mod route;
@@ -66,6 +67,10 @@ pub struct Draft<'a> {
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
+    /// If it has raised the region's bits, the serial number from which codes have those.
+    coarse_before: Option<u64>,
+    /// About what the codes that it has replaced cost each tablet.
+    recoded_bytes: u64,
     is_skipped: bool,
     losses: Losses,
     /// The manifest that its snapshot has, if it is drafted again for a repair.
@@ -122,6 +127,8 @@ impl<'a> Draft<'a> {
             receipts_v1: Default::default(),
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
+            coarse_before: None,
+            recoded_bytes: 0,
             is_skipped: false,
             losses,
             first_made: None,

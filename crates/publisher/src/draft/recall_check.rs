@@ -6,22 +6,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cellsync_codec::{Probes, RecallSample};
+use cellsync_codec::{Probes, RecallSample, extra_bits_for_probes};
 use cellsync_store::Result;
 
 use super::Draft;
 use super::batch_check::RegionCheck;
-use super::ground_truth::{GroundTruth, Purpose};
+use super::ground_truth::GroundTruth;
 use crate::metadata::points_of;
 use crate::snapshot::{CatalogEntry, Coded, IdHash, Original};
 use crate::storage::{Entry, decode};
 
-/// A region is measured again once this fraction of it is new.
+/// A region is measured again once this fraction of it is new or gone.
 const RENEWAL: u64 = 16;
-/// Only a [trial](super::trial), which has seen that more help, goes beyond these.
-pub(super) const MOST_EXTRA_BITS: u8 = 5;
-/// Codes that lose more than this are so coarse that one more bit hardly shows.
-const SATURATED_LOSS: f32 = 0.25;
 
 impl Draft<'_> {
     /// Whether enough of the region is new to measure it, once it has `arriving` more records.
@@ -31,77 +27,73 @@ impl Draft<'_> {
         added >= (count / RENEWAL).max(self.shared.tuning.cell_records)
     }
 
-    /// Measures the whole region if that is due, and then the records from the serial number `first_new`
-    /// on. Codes that lose too much are replaced in this same version.
-    pub(super) async fn check_recall(&mut self, first_new: u64) -> Result<()> {
-        if !self.is_recall_check_due(0) {
-            return self.check_batches(first_new, RegionCheck::NotDue).await;
+    /// Has the records that this version takes from the region count towards its next check, as the rest
+    /// may be harder to tell apart without them.
+    pub(super) fn count_shrinkage(&mut self) {
+        let (count, codes) = (self.metadata.count(), &mut self.snapshot.codes);
+        if count >= self.shared.tuning.cell_records {
+            let gone = self.snapshot.manifest.count.saturating_sub(count);
+            codes.measured_at = codes.measured_at.saturating_sub(gone);
         }
-        let extra_bits = self.snapshot.codes.extra_bits;
-        self.check_region().await?;
-        // Encoding a region anew takes away the bits that earlier batches got.
-        let first = if self.snapshot.codes.extra_bits == extra_bits { first_new } else { 0 };
-        self.check_batches(first, RegionCheck::Done).await
     }
 
-    async fn check_region(&mut self) -> Result<()> {
-        self.snapshot.codes.measured_at = self.snapshot.next_serial;
-        let most_loss = self.shared.tuning.most_code_loss;
+    /// Measures the whole region if that is due, and then the records from the serial number `first_new` on.
+    pub(super) async fn check_recall(&mut self, first_new: u64) -> Result<()> {
+        if !self.is_recall_check_due(0) {
+            self.recode_at_once(first_new).await?;
+            return self.check_batches(first_new, RegionCheck::NotDue).await;
+        }
+        self.check_region(first_new).await?;
+        self.check_batches(first_new, RegionCheck::Done).await
+    }
+
+    async fn check_region(&mut self, first_new: u64) -> Result<()> {
+        let end = self.snapshot.next_serial;
+        self.snapshot.codes.measured_at = end;
         if self.truth.is_none() {
-            let purpose = self.next_purpose(0);
-            self.truth = Some(self.ground_truth_before(self.snapshot.next_serial, purpose).await?);
+            self.truth = Some(self.ground_truth_before(end).await?);
         }
         self.flush().await?;
-        let extra_bits = self.snapshot.codes.extra_bits;
-        Box::pin(self.try_hard_queries(0)).await?;
+        Box::pin(self.try_hard_queries(end)).await?;
         let truth = self.truth.take().expect("it was made above");
-        if self.snapshot.codes.extra_bits > extra_bits {
-            Box::pin(self.encode_anew()).await?;
-        }
-        // Probes may share their hits, so one bit can fail to show by chance.
-        let mut may_be_chance = false;
         loop {
-            let loss = self.measure(&truth).await?;
-            let codes = &mut self.snapshot.codes;
-            codes.loss = Some(loss);
-            // A bit halves a loss that is due to the codes. One that it didn't is due to the data.
-            let is_stubborn = loss <= SATURATED_LOSS
-                && codes
-                    .corrected_loss
-                    .is_some_and(|before| (0.75..1.5).contains(&(loss / before)));
-            if loss <= most_loss {
-                codes.corrected_loss = None;
-            }
-            if loss <= most_loss
-                || (is_stubborn && !may_be_chance)
-                || codes.extra_bits >= MOST_EXTRA_BITS
-            {
+            Box::pin(self.recode_at_once(first_new)).await?;
+            let extra_bits = self.measure(&truth).await?;
+            if extra_bits == self.snapshot.codes.wanted_bits() {
                 return Ok(());
             }
-            may_be_chance = !is_stubborn;
-            (codes.extra_bits, codes.corrected_loss) = (codes.extra_bits + 1, Some(loss));
-            tracing::info!(loss, codes.extra_bits, "encoding a region again, more finely");
-            self.encode_anew().await?;
+            self.raise_bits(extra_bits, end);
         }
     }
 
     /// A ground truth of the whole region, which has seen the originals below `serial` so far.
-    pub(super) async fn ground_truth_before(
-        &mut self,
-        serial: u64,
-        purpose: Purpose,
-    ) -> Result<GroundTruth> {
+    pub(super) async fn ground_truth_before(&mut self, serial: u64) -> Result<GroundTruth> {
         self.flush().await?;
-        GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial, purpose)
-            .await
+        GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial).await
     }
 
-    async fn measure(&mut self, truth: &GroundTruth) -> Result<f32> {
+    /// Notes the loss of the region's codes, and returns the extra bits that are seen to mend it.
+    async fn measure(&mut self, truth: &GroundTruth) -> Result<u8> {
         self.flush().await?;
         let serials = truth.serials();
         let originals = self.snapshot.trees.originals.get_many(&self.blobs, &serials).await?;
         let coded = self.coded_entries(&originals).await?;
-        self.loss(truth.queries.clone(), originals, coded).await
+        let losses = self.losses_of(truth.queries.clone(), originals.clone(), coded).await?;
+        self.snapshot.codes.loss = Some(losses.iter().copied().fold(0.0, f32::max));
+
+        let (budget, most_loss) = (self.budget(0), self.shared.tuning.most_code_loss);
+        let failed = truth.queries.iter().zip(losses).filter(|&(_, loss)| loss > most_loss);
+        let failed = Vec::from_iter(failed.map(|(kind, _)| kind.clone()));
+        // Codes that are being replaced say nothing of their successors.
+        if failed.is_empty() || self.snapshot.codes.recoding.is_some() {
+            return Ok(budget.extra_bits);
+        }
+        let space = self.shared.space.clone();
+        let choose = move || {
+            let points = points_of(&space, &originals)?;
+            Ok(extra_bits_for_probes(&space, &points, &failed, budget, most_loss))
+        };
+        self.shared.offload(choose).await
     }
 
     /// The entries that the tree of cells has for these `originals`.
@@ -119,30 +111,27 @@ impl Draft<'_> {
         trees.cells.get_many(blobs, &Vec::from_iter(keys)).await
     }
 
-    /// The worst weighted loss of any kind of `queries`, among `originals` by rising serial number.
-    pub(super) async fn loss(
+    /// The weighted loss of each kind of `queries`, among `originals` by rising serial number.
+    pub(super) async fn losses_of(
         &self,
         queries: Arc<[Probes]>,
         originals: Vec<Entry>,
         coded: Vec<Entry>,
-    ) -> Result<f32> {
+    ) -> Result<Vec<f32>> {
         let anchors = self.metadata.anchors.clone();
         let read = move || {
-            let mut coded: Vec<Coded> =
-                coded.iter().map(|(_, coded)| decode(coded)).collect::<Result<_>>()?;
-            coded.sort_by_key(|coded| coded.serial);
-            let codes: Vec<&[u8]> = coded.iter().map(|coded| coded.record.code).collect();
-            let points = points_of(anchors.space(), &originals)?;
+            let (codes, points) =
+                (codes_by_serial(&coded)?, points_of(anchors.space(), &originals)?);
             let loss = |queries| RecallSample::take(&anchors, queries, &points, &codes).loss();
-            Ok(queries.iter().map(|kind| kind.weight * loss(&kind.points)).fold(0.0, f32::max))
+            Ok(queries.iter().map(|kind| kind.weight * loss(&kind.points)).collect())
         };
         self.shared.offload(read).await
     }
+}
 
-    /// Replaces every code and anchor. Devices compare cells to reach this version.
-    pub(super) async fn encode_anew(&mut self) -> Result<()> {
-        self.drop_codes();
-        let arrivals = self.route_all(self.snapshot.trees.originals.clone(), None).await?;
-        self.encode(arrivals).await
-    }
+/// The codes in some `entries` of the tree of cells, in the order of their originals.
+pub(super) fn codes_by_serial(entries: &[Entry]) -> Result<Vec<&[u8]>> {
+    let mut coded: Vec<Coded> = entries.iter().map(|(_, it)| decode(it)).collect::<Result<_>>()?;
+    coded.sort_by_key(|coded| coded.serial);
+    Ok(coded.iter().map(|coded| coded.record.code).collect())
 }

@@ -68,13 +68,13 @@ impl Draft<'_> {
         Router::load(&self.shared.space, &self.blobs, &self.snapshot).await
     }
 
-    fn no_arrivals(&self) -> Arrivals {
+    pub(super) fn no_arrivals(&self) -> Arrivals {
         Arrivals { spill: self.new_spill(), count: 0 }
     }
 }
 
 impl Arrivals {
-    async fn add(self, shared: &Shared, routed: Routed) -> Result<Arrivals> {
+    pub(super) async fn add(self, shared: &Shared, routed: Routed) -> Result<Arrivals> {
         let (mut spill, count) = (self.spill, self.count + routed.len() as u64);
         let push = move || {
             for ((serial, original), cell, id) in routed {

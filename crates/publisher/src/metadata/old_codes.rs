@@ -1,4 +1,4 @@
-//! Whether a region's codes are from before 0.4.0. No snapshot says so, but a sample of the codes does.
+//! Whether a region's codes are from before 0.5.0. Those have had no trial, and those from before 0.4.0 show in a sample.
 
 use cellsync_codec::{Budget, lack_spare_bits};
 use cellsync_store::Result;
@@ -15,12 +15,16 @@ const MOST_SAMPLED_BYTES: usize = 2 << 20;
 const RENEWAL: u64 = 16;
 
 impl Publication {
-    /// Whether many of the region's codes are as coarse as releases before 0.4.0 made them.
+    /// Whether the region has codes that an earlier release may have made too coarse, and that no recoding has had or will have.
     pub async fn has_old_codes(&self, version: u64) -> Result<bool> {
         let snapshot = self.covering(version).await?;
         let (count, rollback) = (snapshot.manifest.count, snapshot.rollbacks.last());
-        if count == 0 {
+        let codes = &snapshot.codes;
+        if count == 0 || codes.recoding.is_some() || codes.recoded_at.is_some() {
             return Ok(false);
+        }
+        if codes.tried_with.is_none() && codes.loss.is_some() {
+            return Ok(true);
         }
         let step = (count / RENEWAL).next_power_of_two();
         let changes = [step, count / step, snapshot.next_serial / step];

@@ -1,28 +1,10 @@
 //! Mending the codes that a region has.
 
-use super::scenarios::small;
+use std::time::Duration;
+
+use super::scenarios::{small, started};
 use super::*;
-
-#[tokio::test(start_paused = true)]
-async fn importing_a_region_again_mends_its_codes_only_if_they_lose_too_much() {
-    let mut world = World::new(1, small());
-    let (node, records) = (world.node(), world.records(0..2000));
-    let mut tablet = Tablet::new("ada");
-    let mut import = async |world: &World, node: &Publisher| {
-        world.import(node, records.clone()).await;
-        world.publish(node).await;
-        let routes = tablet.sync(world, node).await;
-        (node.region(REGION).refresh().await.unwrap().codes.extra_bits, routes)
-    };
-    import(&world, &node).await;
-    let (bits, routes) = import(&world, &node).await;
-    assert!(bits == 0 && !routes.contains(&Route::Compare), "{bits} {routes:?}");
-
-    // A stricter node stands in for a later release.
-    world.tuning.most_code_loss = -1.0;
-    let strict = world.node();
-    assert!(import(&world, &strict).await.0 > 0);
-}
+use crate::CodesLeft;
 
 /// Two directions are weak, and neither is a dimension.
 fn with_weak_directions(world: &mut World, count: u32) -> Vec<RawRecord> {
@@ -37,8 +19,8 @@ fn with_weak_directions(world: &mut World, count: u32) -> Vec<RawRecord> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_region_takes_the_bits_that_hard_queries_need_once_it_has_doubled_and_no_sooner() {
-    for (earlier, has_doubled) in [(100, true), (500, true), (1250, true), (1300, false)] {
+async fn a_region_takes_the_bits_that_hard_queries_need_once_a_sixteenth_of_it_is_new() {
+    for (earlier, is_due) in [(100, true), (1250, true), (2300, true), (2400, false)] {
         for is_import in [true, false] {
             let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..small() });
             let (lenient, mut records) = (world.node(), with_weak_directions(&mut world, 2500));
@@ -55,14 +37,177 @@ async fn a_region_takes_the_bits_that_hard_queries_need_once_it_has_doubled_and_
             world.publish(&node).await;
             let region = node.region(REGION);
             let codes = &region.refresh().await.unwrap().codes;
-            assert_eq!(codes.extra_bits > 0, has_doubled, "{earlier}, {is_import}: {codes:?}");
+            assert_eq!(codes.extra_bits > 0, is_due, "{earlier}, {is_import}: {codes:?}");
             assert_eq!(region.verify().await.unwrap(), [""; 0]);
         }
     }
 }
 
+async fn wanted_bits(node: &Publisher) -> u8 {
+    node.region(REGION).refresh().await.unwrap().codes.wanted_bits()
+}
+
+#[tokio::test(start_paused = true)]
+async fn weak_directions_get_their_bits_before_the_last_ordinary_records_are_replaced() {
+    let (mut world, node, _) = started(small(), 2500).await;
+    assert_eq!(wanted_bits(&node).await, 0);
+    for some in with_weak_directions(&mut world, 2000).chunks(250) {
+        world.log(some.iter().cloned().map(Change::Upsert));
+        world.publish(&node).await;
+    }
+    assert!(wanted_bits(&node).await > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn weak_directions_get_their_bits_once_the_records_that_hid_them_are_deleted() {
+    let mut world = World::new(1, small());
+    let node = world.node();
+    let mut records = with_weak_directions(&mut world, 2000);
+    records.extend(world.records(2000..3000));
+    world.log(records.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    let before = wanted_bits(&node).await;
+    world.log((2000..3000).map(|id| Change::Delete(id.to_string())));
+    world.publish(&node).await;
+    assert!(wanted_bits(&node).await > before);
+}
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// What a day's finer codes may cost. A region of thousands is then a large one.
+const PACE: u64 = 20_000;
+
+/// A tablet that holds 4,000 records, whose region has just found out that they need finer codes.
+async fn needing_finer_codes() -> (World, Publisher, Tablet) {
+    let tuning =
+        PublishTuning { step_bytes: PACE, cell_records: 250, group_records: 500, ..small() };
+    let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..tuning.clone() });
+    let (lenient, mut records) = (world.node(), with_weak_directions(&mut world, 4300));
+    let (later, mut tablet) = (records.split_off(4000), Tablet::new("ada"));
+    world.import(&lenient, records).await;
+    world.publish(&lenient).await;
+    tablet.sync(&world, &lenient).await;
+
+    world.tuning = tuning;
+    let node = world.node();
+    world.log(later.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    assert!(codes_left(&node).await.is_some());
+    (world, node, tablet)
+}
+
+async fn codes_left(node: &Publisher) -> Option<CodesLeft> {
+    node.region(REGION).published(0).await.unwrap().codes_left
+}
+
+/// Logs an empty version every two hours, whether or not a slice is due.
+async fn pass(world: &World, node: &Publisher, time: Duration) {
+    for _ in 0..time.as_secs() / 7200 {
+        world.log([]);
+        world.publish(node).await;
+        tokio::time::sleep(Duration::from_secs(7200)).await;
+    }
+}
+
+/// What it costs the tablet to get in step, which it must do by packs.
+async fn cost(tablet: &mut Tablet, world: &World, node: &Publisher) -> u64 {
+    tablet.downloaded = 0;
+    assert!(!tablet.sync(world, node).await.contains(&Route::Compare));
+    tablet.downloaded as u64
+}
+
+pub(super) fn error_of(tablet: &Tablet, id: u32) -> f32 {
+    let view = tablet.replica.view();
+    let code = view.snapshot.get(&id.to_string()).unwrap().code;
+    view.snapshot.anchors().error_of(code).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_regions_finer_codes_keep_their_pace_through_epochs_and_patches_and_reach_all() {
+    let (mut world, node, mut tablet) = needing_finer_codes().await;
+    let coarse = Vec::from_iter((0..4000).map(|id| error_of(&tablet, id)));
+    // The new records have theirs at once, and make no neighbour be sent again.
+    assert!(cost(&mut tablet, &world, &node).await < 300 * 200);
+    let mut left = codes_left(&node).await.unwrap();
+    assert_eq!(left.records, 4300);
+    let mut rounds = 0;
+    loop {
+        pass(&world, &node, 3 * DAY).await;
+        let bytes = cost(&mut tablet, &world, &node).await;
+        assert!(bytes < 7 * PACE / 2, "{bytes}");
+        let Some(now) = codes_left(&node).await else { break };
+        assert!(bytes > 2 * PACE && now.records < left.records, "{bytes}, {now:?}");
+        (left, rounds) = (now, rounds + 1);
+
+        let patch = |id: u32| Change::Patch { id: id.to_string(), payload: format!("[{rounds}]") };
+        world.log((0..4000).step_by(50).map(patch));
+        world.retrain(&node).await;
+        let record = with_weak_directions(&mut world, 1).remove(0);
+        world.log([Change::Upsert(RawRecord { id: format!("new {rounds}"), ..record })]);
+        world.publish(&node).await;
+        tablet.sync(&world, &node).await;
+    }
+    let finer = (0..4000).filter(|&id| error_of(&tablet, id) < 0.7 * coarse[id as usize]).count();
+    assert!(rounds > 3 && finer > 3950, "{rounds} rounds made {finer} finer");
+    assert!(node.region(REGION).refresh().await.unwrap().codes.extra_bits > 0);
+    assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_of_the_write_that_called_for_finer_codes_ends_them_and_resends_none() {
+    let (world, node, mut tablet) = needing_finer_codes().await;
+    let good = tablet.poll().holds.unwrap().version;
+    pass(&world, &node, DAY).await;
+    tablet.sync(&world, &node).await;
+    world.log([Change::Rollback(Undo::to(good))]);
+    world.publish(&node).await;
+    assert!(cost(&mut tablet, &world, &node).await < PACE / 2);
+    assert!(codes_left(&node).await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_a_rollback_brings_back_get_the_finer_codes_that_they_missed() {
+    let (world, node, mut tablet) = needing_finer_codes().await;
+    let (good, coarse) = (world.head(), Vec::from_iter((0..50).map(|id| error_of(&tablet, id))));
+    world.log((0..50).map(|id| Change::Delete(id.to_string())));
+    pass(&world, &node, 3 * DAY).await;
+    world.log([Change::Rollback(Undo::to(good))]);
+    world.publish(&node).await;
+    while codes_left(&node).await.is_some() {
+        tokio::time::sleep(DAY).await;
+        world.log([]);
+        world.publish(&node).await;
+    }
+    tablet.sync(&world, &node).await;
+    assert!((0..50).all(|id| error_of(&tablet, id) < 0.7 * coarse[id as usize]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recoding_that_is_asked_for_tries_the_region_and_sends_only_finer_codes() {
+    let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..small() });
+    let (lenient, records) = (world.node(), with_weak_directions(&mut world, 2000));
+    let mut tablet = Tablet::new("ada");
+    world.import(&lenient, records).await;
+    world.publish(&lenient).await;
+    let whole = (tablet.sync(&world, &lenient).await, tablet.downloaded as u64).1;
+
+    world.tuning = small();
+    let node = world.node();
+    let mut recode = async || {
+        node.region(REGION).ask_for_recoding().await.unwrap();
+        world.log([]);
+        world.publish(&node).await;
+        assert!(codes_left(&node).await.is_none());
+        tablet.downloaded = 0;
+        tablet.sync(&world, &node).await;
+        tablet.downloaded as u64
+    };
+    let (first, second) = (recode().await, recode().await);
+    assert!(first > whole && second < whole / 20, "{whole}, {first}, {second}");
+    assert!(wanted_bits(&node).await > 0);
+}
+
 /// A tablet that `holds` some of 1,200 records misses a delete, the rest of them, and then so many more
-/// that all codes are made finer. It gives the last version with the old codes too.
+/// that the version with their finer codes has no pack. It gives the last version with the old codes too.
 async fn behind_finer_codes(
     tuning: PublishTuning,
     holds: usize,
@@ -80,11 +225,11 @@ async fn behind_finer_codes(
         world.publish(&lenient).await;
     }
 
-    world.tuning = tuning;
+    world.tuning = PublishTuning { pack_bytes: 100_000, ..tuning };
     let (node, before) = (world.node(), world.head());
     world.log(later.into_iter().map(Change::Upsert));
     world.publish(&node).await;
-    assert!(node.region(REGION).refresh().await.unwrap().codes.extra_bits > 0);
+    assert!(wanted_bits(&node).await > 0);
     (world, node, tablet, before)
 }
 

@@ -296,8 +296,8 @@ async fn odd_captures_keep_recall_when_a_rollback_encodes_them_again() {
     region.write(&ordinary[..2000]).await;
     let (good, captures) = (region.world.head(), region.records(&odd));
     region.world.log(captures.into_iter().map(Change::Share));
-    // No loss is low enough for this node, so the next write has the region encoded anew.
-    region.world.tuning.most_code_loss = -1.0;
+    // This node tolerates no loss, so the next write has the region encoded again.
+    region.world.tuning.most_code_loss = 0.0;
     region.restart();
     region.write(&ordinary[2000..]).await;
 
@@ -417,4 +417,40 @@ async fn frames_that_come_one_at_a_time_into_a_swollen_cell_keep_recall() {
     }
     let recall = region.recall(&queries).await;
     assert!(recall >= 0.95, "recall is only {recall}");
+}
+
+/// Records that leave three dimensions at zero.
+fn with_dead_dimensions(region: &mut WideRegion, count: usize) -> Vec<Vec<f32>> {
+    let mut ordinary = region.ordinary(count);
+    ordinary.iter_mut().for_each(|vector| vector[..3].fill(0.0));
+    ordinary
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_whose_near_ties_no_bits_mend_cost_their_region_none() {
+    let mut region = WideRegion::new(Metric::Cosine, PublishTuning::default());
+    let ordinary = with_dead_dimensions(&mut region, 12_000);
+    region.import(&ordinary[..11_000]).await;
+    let (frames, before) = (region.cloud(&ordinary[0], 300, 2e-4), region.codes().await);
+    region.write(&[&frames, &ordinary[11_000..]].concat()).await;
+    let replaced =
+        region.codes().await.iter().zip(&before).filter(|(now, then)| now != then).count();
+    assert!(replaced < before.len() / 4, "{replaced}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_code_that_seems_too_coarse_is_replaced_only_by_a_clearly_finer_one() {
+    let mut region = WideRegion::new(Metric::Cosine, unchecked());
+    let ordinary = with_dead_dimensions(&mut region, 600);
+    let frames = region.cloud(&ordinary[0], 2006, 0.06);
+    region.write(&ordinary).await;
+    region.write(&frames[..2000]).await;
+    let anchors = cellsync_codec::Anchors::new(region.space.clone());
+    for frame in frames[2000..].chunks(1) {
+        let before = region.codes().await;
+        region.write(frame).await;
+        for (now, then) in region.codes().await.iter().zip(&before) {
+            assert!(now == then || anchors.is_clearly_finer(now, then).unwrap());
+        }
+    }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
 
+use super::mending::error_of;
 use super::*;
 use crate::draft::Draft;
 
@@ -505,7 +506,7 @@ async fn codes_that_lose_too_much_are_made_finer_in_the_same_version() {
     assert!(before.codes.loss.is_some_and(|loss| loss < 0.02), "{:?}", before.codes);
 
     // A node that tolerates no loss at all stands in for data that is hard to encode.
-    world.tuning.most_code_loss = -1.0;
+    world.tuning.most_code_loss = 0.0;
     let (strict, records) = (world.node(), world.records(2000..3000));
     world.log(records.into_iter().map(Change::Upsert));
     world.publish(&strict).await;
@@ -517,8 +518,10 @@ async fn codes_that_lose_too_much_are_made_finer_in_the_same_version() {
     twin.publish(&lenient).await;
     let halved = lenient.region(REGION).refresh().await.unwrap().codes.loss.map(|loss| loss / 2.0);
     assert!(after.codes.extra_bits > 0 && after.codes.loss < halved, "{:?}", after.codes);
-    assert!(after.record_bytes / 3000 > before.record_bytes / 2000);
-    assert_eq!(tablet.sync(&world, &node).await, [Route::Compare]);
+    let errors = |tablet: &Tablet| (0..2000).map(|id| error_of(tablet, id)).sum::<f32>();
+    let coarse = errors(&tablet);
+    assert!(matches!(tablet.sync(&world, &node).await[..], [Route::Pack { .. }]));
+    assert!(errors(&tablet) < 0.7 * coarse, "{coarse} became {}", errors(&tablet));
     assert_eq!(region.verify().await.unwrap(), [""; 0]);
 }
 

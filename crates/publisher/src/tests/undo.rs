@@ -135,7 +135,7 @@ async fn a_rollback_brings_back_the_codes_that_a_bad_import_had_replaced() {
         let (mut world, node, mut offline) = started(small(), RECORDS).await;
         let (region, good, whole) = (node.region(REGION), world.head(), offline.downloaded);
         let captures = world.records(5000..5000 + shared);
-        let usual = std::mem::replace(&mut world.tuning.most_code_loss, -1.0);
+        let usual = std::mem::replace(&mut world.tuning.most_code_loss, 0.0);
         let (strict, bad) = (world.node(), world.records(RECORDS..RECORDS + 1000));
         world.tuning.most_code_loss = usual;
         world.log(

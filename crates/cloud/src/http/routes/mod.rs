@@ -105,7 +105,9 @@ async fn check_query(State(known): State<&str>, request: Request, next: Next) ->
 /// otherwise delete their whole region.
 async fn check_body(request: Request, next: Next) -> Answer<Response> {
     let (parts, mut body) = request.into_parts();
-    if ![Method::POST, Method::PUT].contains(&parts.method) || parts.uri.path() == "/v1/retrain" {
+    let path = parts.extensions.get().map_or("", MatchedPath::as_str);
+    let is_bare = ["/v1/retrain", "/v1/regions/{region}/recode"].contains(&path);
+    if ![Method::POST, Method::PUT].contains(&parts.method) || is_bare {
         body = cellsync_server::check_no_fields(body).await?.into();
     }
     Ok(next.run(Request::from_parts(parts, body)).await)

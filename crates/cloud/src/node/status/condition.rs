@@ -29,9 +29,11 @@ pub(super) struct Progress {
     /// The captures that have arrived since it was deleted, and that no tablet searches and the
     /// back office has not acknowledged.
     pub stranded_captures: u64,
-    /// Whether many of its codes are from before 0.4.0. A node of 0.4.0 doesn't say.
+    /// Whether many of its codes are from before 0.5.0. A node of 0.4.0 doesn't say.
     #[serde(default)]
     pub has_old_codes: bool,
+    /// What is left, while it is getting finer codes.
+    pub codes_left: Option<cellsync_publisher::CodesLeft>,
 }
 
 /// All that a device's status follows from.

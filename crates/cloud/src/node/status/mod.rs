@@ -69,6 +69,7 @@ impl Cloud {
             .chain(self.old_node_warnings())
             .chain(progress.iter().filter_map(stranded_captures_warning))
             .chain(old_codes_warning(&progress))
+            .chain(progress.iter().filter_map(finer_codes_warning))
             .collect();
         Ok(Status { collection: control.settings(), epoch, nodes, regions, devices, warnings })
     }
@@ -130,18 +131,29 @@ fn stranded_captures_warning((region, progress): (&String, &Progress)) -> Option
     })
 }
 
-/// The warning for regions whose codes lack the spare bits.
+/// The warning for regions whose codes may be too coarse.
 fn old_codes_warning(progress: &BTreeMap<String, Progress>) -> Option<String> {
     let old = progress.iter().filter(|(_, progress)| progress.has_old_codes);
     let names = Vec::from_iter(old.map(|(name, _)| name.as_str()));
     (!names.is_empty()).then(|| {
         format!(
-            "These regions have codes as coarse as those from before 0.4.0, so recall is low for \
-             hard queries, such as behind a filter that hides the best hits: {}. Export a region, \
-             delete its records, and import them again. Its tablets then download it anew.",
+            "These regions have codes from 0.4.0 or earlier, so recall may be low for hard queries, \
+             such as behind a filter that hides the best hits: {}. Run `cellsync region NAME \
+             --recode` for each. Its tablets then download the codes that get finer, a few at a time.",
             names.join(", ")
         )
     })
+}
+
+/// The warning for a region whose finer codes are on their way.
+fn finer_codes_warning((region, progress): (&String, &Progress)) -> Option<String> {
+    let cellsync_publisher::CodesLeft { records, bytes, days, .. } = progress.codes_left?;
+    Some(format!(
+        "The region {region} is getting finer codes, and about {records} records are left. If all \
+         need them, that is about {} MB for each tablet, over {days} days. Until then recall may \
+         be low for hard queries.",
+        bytes.div_ceil(1_000_000)
+    ))
 }
 
 /// The warning for a region that changes nearly as fast as its tablets can download.

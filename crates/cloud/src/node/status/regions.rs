@@ -106,7 +106,7 @@ impl Cloud {
         if state.is_deleted() {
             return Ok(None);
         }
-        let mut has_old_codes = false;
+        let (mut has_old_codes, mut codes_left) = (false, None);
         let (manifest, code_loss, download_bytes_per_s, backlogs) = match control.collection() {
             Some(_) => {
                 let publication = &self.served(control, &name)?.publication;
@@ -115,6 +115,7 @@ impl Cloud {
                 let backlogs = publication.backlogs(&held).await.unwrap_or_default();
                 has_old_codes =
                     publication.has_old_codes(published.manifest.version).await.unwrap_or_default();
+                codes_left = published.codes_left;
                 let rate = published.download_bytes_per_s as u64;
                 (published.manifest, published.code_loss, rate, backlogs)
             }
@@ -134,8 +135,13 @@ impl Cloud {
         };
         let backlogs = held.into_iter().zip(backlogs).collect();
         let stranded_captures = if devices == 0 { state.captures_since_deletion() } else { 0 };
-        let progress =
-            Progress { version: state.version, backlogs, stranded_captures, has_old_codes };
+        let progress = Progress {
+            version: state.version,
+            backlogs,
+            stranded_captures,
+            has_old_codes,
+            codes_left,
+        };
         Ok(Some(RegionAnswer { status, progress }))
     }
 }

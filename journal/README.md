@@ -15,6 +15,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [odd-records-in-the-encoder](odd-records-in-the-encoder.md) | The encoder finds odd records in their cell, however they arrive. |
 | [near-ties](near-ties.md) | What no code of this size can rank, and how little that costs. |
 | [scattered-shells](scattered-shells.md) | What a scattered shell loses, and why no free rule was found to mend it. |
+| [finer-codes-in-slices](finer-codes-in-slices.md) | Each record's own trial chooses its bits, and finer codes travel in paced slices. |
 
 ## Search
 
@@ -35,6 +36,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [search-threads](search-threads.md) | Long scans are cut into shards that stay on their cores, and the caller never waits for a helper to wake. |
 | [helpers-in-the-way](helpers-in-the-way.md) | A search's threads keep out of its way. |
 | [regroup](regroup.md), [rebuild-cost](rebuild-cost.md) | When the leaves are rebuilt, and how that was made cheaper. |
+| [scoring-by-originals](scoring-by-originals.md) | A tablet scores its own captures by their originals where their codes leave a doubt. |
 
 ## Filters, words and queries
 
@@ -59,6 +61,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [device-journal](device-journal.md) | One journal holds a device's table of writes. |
 | [room-for-downloads](room-for-downloads.md) | A download leaves room for captures, and spends little of the reserve. |
 | [bulk-loading](bulk-loading.md) | How a plain index takes in millions of vectors. |
+| [one-budget-for-the-disk](one-budget-for-the-disk.md) | Every writer asks one budget of bytes and inodes. |
 
 ## The order of writes
 
@@ -70,6 +73,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [sets-of-write-ids](sets-of-write-ids.md) | A region keeps the set of write ids that it has. |
 | [last-writer-in-the-publisher](last-writer-in-the-publisher.md) | The publisher keeps each id's highest timestamp. |
 | [sync-protocol](sync-protocol.md) | Receipts tell a tablet when its own writes end. |
+| [clashing-adds](clashing-adds.md) | Two folders' adds of one id are listed from the log itself. |
 
 ## Sync
 
@@ -144,6 +148,8 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [enrolling-in-bulk](enrolling-in-bulk.md) | An interrupted enrolment can be repeated, and loses no token. |
 | [import-files](import-files.md) | How files are read, so that none is misread in silence. |
 | [parquet-exports](parquet-exports.md) | How records and captures are written as Parquet. |
+| [writing-on-a-condition](writing-on-a-condition.md) | A change can leave out the ids that its sender hasn't seen written. |
+| [order-of-files](order-of-files.md) | Marks give each file's name an order. |
 
 ## Upgrades
 

@@ -5,8 +5,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 | Area | Mechanisms |
 | --- | --- |
 | Open | [Bugs that are still open](#open) |
-| A tablet's writes | [Ordering writes under wrong clocks](#ordering-writes-under-wrong-clocks) · [Retried adds, and keys that are used again](#retried-adds-and-keys-that-are-used-again) · [Missing or damaged files of the capture log and the journal](#missing-or-damaged-files-of-the-capture-log-and-the-journal) · [Held captures and receipts](#held-captures-and-receipts) · [Moves and former regions](#moves-and-former-regions) |
-| A tablet's disk and sync | [Full and read-only disks](#full-and-read-only-disks) · [Damage to an index](#damage-to-an-index) · [Downloads and bundles](#downloads-and-bundles) · [Short visits, small budgets and cut links](#short-visits-small-budgets-and-cut-links) · [Leaving a lost node, and backing off](#leaving-a-lost-node-and-backing-off) |
+| A tablet's writes | [Ordering writes under wrong clocks](#ordering-writes-under-wrong-clocks) · [Conflicts](#conflicts) · [Retried adds, and keys that are used again](#retried-adds-and-keys-that-are-used-again) · [Missing or damaged files of the capture log and the journal](#missing-or-damaged-files-of-the-capture-log-and-the-journal) · [Held captures and receipts](#held-captures-and-receipts) · [Moves and former regions](#moves-and-former-regions) |
+| A tablet's disk and sync | [Files](#files) · [Full and read-only disks](#full-and-read-only-disks) · [Damage to an index](#damage-to-an-index) · [Downloads and bundles](#downloads-and-bundles) · [Short visits, small budgets and cut links](#short-visits-small-budgets-and-cut-links) · [Leaving a lost node, and backing off](#leaving-a-lost-node-and-backing-off) |
 | Search | [Recall: codes that were too coarse](#recall-codes-that-were-too-coarse) · [Recall: leaves, and ending a search](#recall-leaves-and-ending-a-search) · [Words and asset codes](#words-and-asset-codes) · [Filters, pages and lookups](#filters-pages-and-lookups) |
 | Backups and restores | [Making and updating a backup](#making-and-updating-a-backup) · [Carrying the old store over](#carrying-the-old-store-over) · [Resends after a lossy restore](#resends-after-a-lossy-restore) · [Versions after a restore](#versions-after-a-restore) · [A store that has gone back, and copies that serve too soon](#a-store-that-has-gone-back-and-copies-that-serve-too-soon) · [Drills](#drills) |
 | The cloud's data | [Lost or damaged slots of a log](#lost-or-damaged-slots-of-a-log) · [Lost or damaged editions and blobs, and their repair](#lost-or-damaged-editions-and-blobs-and-their-repair) · [Rollbacks](#rollbacks) · [The feed and promotions](#the-feed-and-promotions) · [Making and deleting regions](#making-and-deleting-regions) · [Repeated admin writes](#repeated-admin-writes) · [Erasure, and the store's time](#erasure-and-the-stores-time) · [Buckets, folders and caches](#buckets-folders-and-caches) |
@@ -19,12 +19,15 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 [The known issues](../../README.md#known-issues) list these as a user meets them.
 
 - [Open bugs](open-bugs.md)
+- [A blind delete is not listed if its folder never asks](open-cut-off-delete-is-unlisted.md)
+- [A moved tablet with an erased folder sends its captures to the region that it has left](open-erased-folder-writes-to-the-tokens-region.md)
+- [Open: a change that was let in can find a disk of a few megabytes full](open-forecast-is-low-on-a-tiny-disk.md)
+- [After a restore and a wipe, a lone tablet's correction is listed](open-forgotten-capture-is-listed.md)
 - [A store that hangs costs each tablet a handshake every few seconds](open-hanging-store-costs-handshakes.md)
 - [Captures that a release before 0.2.0 dropped stay unsent once the log can't vouch](open-adds-dropped-before-the-logs-start.md)
 - [Recall is low among all but equal records in many regions](open-duplicates-in-many-regions.md)
 - [An earlier open's unsent corrections lose to admin writes after a lossy restore](open-earlier-opens-corrections-lose.md)
 - [A fast calendar's capture can still undo a delete after a lossy restore](open-fast-calendar-undoes-a-delete-after-a-loss.md)
-- [After 128 opens and a move, an admin write ends an unsent capture](open-new-region-awaits-no-add.md)
 - [The names of former regions fill small syncs](open-former-regions-fill-small-syncs.md)
 - [A tablet of 0.2.0 gets no more deletes once its unread receipts are lost](open-lost-receipts-of-format-1.md)
 - [Searches take seconds after a folder is put back](open-searches-read-the-log-after-a-folder-is-put-back.md)
@@ -47,6 +50,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Ordering writes under wrong clocks
 
+- [On Windows and Apple's systems, a restart of the app counted as a reboot](boot-had-no-name-outside-linux.md)
+- [After 128 opens and a move, an admin write ended an unsent capture](new-region-awaited-no-add.md)
 - [A lost tablet won if it synced just after its replacement](lost-tablet-syncs-just-after-its-replacement.md)
 - [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
 - [An admin write ended captures that waited behind another region's](admin-write-and-another-regions-adds.md)
@@ -82,6 +87,16 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Two live copies of a folder dated one open differently](two-copies-dated-one-open.md)
 - [A device's two ids with one key shared their order of writes](two-ids-shared-their-order.md)
 - [An outage that the store didn't count dated a correction back](uncounted-outage-dated-back.md)
+
+### Conflicts
+
+- [A capture was overwritten, and no conflict was listed](blind-adds-went-unlisted.md)
+- [A conflict kept an erased id](conflict-outlived-its-erasure.md)
+- [The list of conflicts kept settled ones, and lost an open one](conflicts-could-not-be-settled.md)
+- [A sync succeeded though its check for conflicts had failed](failed-check-passed-for-an-answer.md)
+- [After a lossy restore, an import ended a correction unlisted](import-ended-a-correction-unlisted.md)
+- [A lone tablet was told of conflicts with itself](lone-tablet-had-conflicts.md)
+- [A tablet went on finding a held capture that was overwritten](overwritten-held-capture-stayed.md)
 
 ### Retried adds, and keys that are used again
 
@@ -154,6 +169,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Held captures and receipts
 
+- [A damaged log took back a tablet's confirmations](damaged-log-took-back-confirmations.md)
+- [On default settings a tablet never caught up](default-mode-never-caught-up.md)
 - [An add waited for the whole index of captures to be built again](add-behind-a-rebuild.md)
 - [An open waited for the index of captures, at a low priority](an-open-waited-for-a-rebuild.md)
 - [A backup's older settings took held captures out of a tablet's searches for good](backup-evicted-captures.md)
@@ -193,8 +210,21 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ## A tablet's disk and sync
 
+### Files
+
+- [A delete erased a new file, and a share or a late write brought a deleted one back](calls-on-a-file-had-no-order.md)
+- [A deleted file stayed in tablets' caches](deleted-file-stayed-in-caches.md)
+- [A fast clock on the operator's machine erased every photo](fast-clock-erased-new-files.md)
+- [A hanging or full place of files stopped more than files](files-took-a-nodes-threads-and-disk.md)
+- [A list of files skipped most on a bucket with no order, and failed on Python 3.10](list-of-files-assumed-too-much.md)
+- [A photo was shared though its region had held meanwhile](photo-was-shared-after-a-hold.md)
+- [The place of the files was opened once, and trusted](place-of-files-was-trusted.md)
+- [Revoked keys and tokens went on writing files, and the audit knew nothing of files](revoked-callers-wrote-files.md)
+- [A tablet's unsent photos counted nowhere](unsent-files-counted-nowhere.md)
+
 ### Full and read-only disks
 
+- [Syncs, bundles and files filled the disk, and captures were refused](every-writer-had-its-own-check-for-room.md)
 - [A bundle that had no room kept deletes from a full disk](bundle-blocked-deletes.md)
 - [On a full disk a tablet searched only its newest captures](captures-beyond-the-memtable.md)
 - [A full disk took no delete after a restore](comparison-on-a-full-disk.md)
@@ -308,6 +338,11 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Recall: codes that were too coarse
 
+- [A tablet's own captures lost recall on data that needs fine codes](captures-had-no-trial.md)
+- [A region's easy records hid a hard kind from its trial](easy-records-hid-a-hard-kind.md)
+- [Weak directions went untried in replaced records, and if they were very weak](weak-directions-untried.md)
+- [Tablets downloaded new codes that were no better](new-codes-that-were-no-better.md)
+- [The remedy for old codes undid tablets' deletes and corrections](remedy-for-old-codes-undid-writes.md)
 - [Captures that a few huge directions dominate lost recall under dot](captures-with-huge-directions.md)
 - [A coarse code ranked behind its finer near-duplicates](coarse-code-ranked-last.md)
 - [Codes were too coarse for short l2 queries, and under dot with huge dimensions](codes-too-coarse-for-some-queries.md)
@@ -333,6 +368,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Recall: leaves, and ending a search
 
+- [A filter lost hits at widths that the rotation mixes poorly](screen-took-half-a-point-for-a-fair-sample.md)
+- [Tiny distances lost recall under l2](tiny-distances-under-l2.md)
 - [A calibration that failed was installed anyway](failed-calibration.md)
 - [Searches during a large first download lost recall](first-download-lost-recall.md)
 - [A first search in the background fixed the helpers for good](first-search-fixed-the-helpers.md)
@@ -380,6 +417,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Filters, pages and lookups
 
+- [A delete before a time took later records, and a word passed for a zone](times-were-compared-as-text.md)
 - [A copy of an own capture was called a different record](copy-of-an-own-capture-was-called-different.md)
 - [`get` and `like` took two regions' records for one](fingerprint-made-two-records-one.md)
 - [`get` gave another region's record](get-gave-another-regions-record.md)
@@ -427,6 +465,9 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Carrying the old store over
 
+- [A snapshot's old decisions beat later writes](snapshots-old-decisions.md)
+- [A deleted record returned after three restores](third-restore-forgot-a-delete.md)
+- [The manual's repeats undid deletes and corrections](repeats-after-a-restore-undid-later-writes.md)
 - [An audit cursor from before a restore skipped entries](audit-cursor-after-restore.md)
 - [Tablets refused the tokens of a backup from before the first write](backup-from-before-the-first-write.md)
 - [A restore overrode calls about tablets and the collection](calls-before-the-restore.md)
@@ -514,6 +555,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### A store that has gone back, and copies that serve too soon
 
+- [A store that had gone back and only read left other nodes open](frozen-snapshot-left-nodes-open.md)
 - [A backup's bundle forked the tablet that it seeded](bundle-of-a-backup.md)
 - [A closed cloud took the names of lost slots](closed-cloud-forked-its-logs.md)
 - [A dead node's heartbeat keeps lost objects from being put back](dead-heartbeats-spoilt-putting-back.md)
@@ -538,6 +580,9 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Lost or damaged slots of a log
 
+- [Sound slots behind a damaged one couldn't be read](sound-slots-behind-a-damaged-one.md)
+- [A repair said `sound` without the backup's writes](repair-left-out-the-backups-writes.md)
+- [A repair brought back another region's erased records](repair-took-an-erased-object-of-uploads.md)
 - [Writes were confirmed behind a damaged last slot](confirmed-behind-a-damaged-last-slot.md)
 - [A damaged floor stopped its log](damaged-floor-stopped-a-log.md)
 - [One overdue call started trials of the store for good](endless-trials.md)
@@ -553,6 +598,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Lost or damaged editions and blobs, and their repair
 
+- [A node did without blobs that a repair had put back](node-did-without-repaired-blobs.md)
 - [One damaged edition stopped its region](damaged-edition-stopped-a-region.md)
 - [A damaged epoch stopped every new region](damaged-epoch-stopped-new-regions.md)
 - [An edition that was put back cost its successors their blobs](edition-that-was-put-back.md)
@@ -598,6 +644,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### The feed and promotions
 
+- [The manual's commands acknowledged captures that `promote` had refused](refused-promotion-was-acknowledged.md)
 - [A reading of a busy feed never ended](busy-feed-never-ends.md)
 - [The commands couldn't promote a capture that a late one followed](commands-cannot-promote-a-followed-capture.md)
 - [Reading the feed failed while the store refused writes](feed-needed-writes.md)
@@ -619,6 +666,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Making and deleting regions
 
+- [Tablets were enrolled in `north` and `North`](enrolled-regions-in-two-cases.md)
 - [A region that had shared many captures could not be deleted](busy-region-never-deleted.md)
 - [A restore revived a deleted region's oldest held captures](collected-held-captures-came-back.md)
 - [A tablet's delete made a deleted region exist again](delete-revived-a-region.md)
@@ -635,6 +683,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Repeated admin writes
 
+- [A retry's refusal hid a write that had happened](retrys-refusal-hid-a-write.md)
+- [`enroll_many` repeated a refusal that no longer held](enroll-many-repeated-an-old-refusal.md)
 - [A cut in an answer ended a call that had taken effect](cut-answer-not-retried.md)
 - [A repeat of a request that had taken effect got a plain refusal](done-request-refused.md)
 - [An empty Idempotency-Key made separate requests repeats](empty-idempotency-key.md)
@@ -675,6 +725,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Buckets, folders and caches
 
+- [A gateway's page passed for an object of the store](gateways-page-passed-for-an-object.md)
 - [A node failed to start on Ceph, as its probe's delete lost to a copy of its write](probes-delete-loses-to-its-own-write.md)
 - [A bucket's URL with one slash became a local folder](bucket-url-became-a-folder.md)
 - [A node erased files in its cache folder that it hadn't made](cache-erased-other-files.md)
@@ -830,6 +881,13 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Reading files for an import
 
+- [A data frame changed exported payloads](data-frame-changed-exported-payloads.md)
+- [An id depended on the rest of its file](ids-depended-on-the-rest-of-their-file.md)
+- [Rows with times for ids were imported twice](times-for-ids-were-imported-twice.md)
+- [An older tablet's export skipped the review](older-tablets-export-skipped-review.md)
+- [A dry run accepted another model](dry-run-accepted-another-model.md)
+- [`--list-fields` refused NumPy's lists of strings](numpys-lists-of-strings-were-refused.md)
+- [An import altered four kinds of Parquet values](parquet-values-were-altered.md)
 - [A CSV row of blank cells gave every later id the next row's vector](blank-row-shifted-ids.md)
 - [A CSV column of words such as `[REDACTED]` was refused](brackets-were-taken-for-lists.md)
 - [A CSV import turned distinct codes into one number](codes-became-one-number.md)
@@ -878,6 +936,9 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Commands and the HTTP API
 
+- [A delete by filter, and a change of model, ended tablets' corrections](blind-writes-ended-corrections.md)
+- [`cellsync delete` dropped the ids that the cloud didn't know](delete-command-dropped-unknown-ids.md)
+- [`record` gave another id's record behind nginx](proxy-tidied-a-records-id.md)
 - [Errors and reports that hid their cause or their remedy](messages-that-misled.md)
 - [Calls that take no body ignored one](bodies-ignored.md)
 - [An import started again while buffers held its body](buffers-hid-a-moving-body.md)
@@ -898,6 +959,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 ### Bindings, and living in an app's process
 
+- [Python slept for as long as a gateway asked](python-slept-through-retry-after.md)
 - [The C library counted escapes towards a payload's limit](c-counted-escapes.md)
 - [A sync with a closed `Cancellation` killed a Kotlin app](closed-cancellation-killed-a-kotlin-app.md)
 - [A filter overflowed a small stack](filter-overflowed-a-small-stack.md)

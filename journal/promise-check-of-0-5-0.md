@@ -87,7 +87,7 @@ These ran once each on cd3ef58a, with seed 9701. No source of the product has ch
 | `damage.py` | Not run on this commit |
 | `cellsync fleet`, the README's main job | Held. The tablet caught up in 106 s and drained in 857 s, with a p99 of 2.9 ms at a recall of 0.995, on a busy machine. |
 
-**The life that failed is the [known issue](../README.md#known-issues#a-tablets-writes) of wrong clocks.** A folder was put back, and wrote two ids 0.4 and 0.5 s after the folder that it replaced. Its clock and the cloud's were 60 days apart.
+**The life that failed is the [known issue](../README.md#known-issues) of wrong clocks.** A folder was put back, and wrote two ids 0.4 and 0.5 s after the folder that it replaced. Its clock and the cloud's were 60 days apart.
 Both of its adds lost, and both conflicts were listed, as the promise says. `order.py` demands more, and is unchanged.
 [The wider tolerance](bugs/lost-tablet-syncs-just-after-its-replacement.md) for writes within 2 s may have decided it. That was not traced.
 

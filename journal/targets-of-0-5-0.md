@@ -9,7 +9,7 @@ Each target is listed as met, missed or not measured. A *must* was asked of this
 
 | What | Must | Aim | Measured | Verdict |
 | --- | --- | --- | --- | --- |
-| Recall@10 of each kind of query | 0.96 | | 0.99 on generated sets and on real texts | Met. Photos were not measured, and [known issues](../README.md#known-issues#searches) miss it. |
+| Recall@10 of each kind of query | 0.96 | | 0.99 on generated sets and on real texts | Met. Photos were not measured, and [known issues](../README.md#known-issues) miss it. |
 | The true best hit is found | 99% | | [99.9% or more](../docs/search.md#cost) on real texts | Met |
 | The shift change on x86, generated vectors | 2.5 ms | 1 ms, and 2 at p99.9 | 2.8 to 3.4 ms in all, and 3.1 to 3.8 for the slowest kind | **Missed** |
 | The same on real texts | 2.5 ms | 1 ms | No idle machine had the texts. On a busy one, the p50 was 1.3 to 1.7 ms for typed queries and 2.3 for noisy ones, and the p99 4.0 to 7.9. | Not measured on an idle machine, and **missed** on the busy one |

@@ -8,6 +8,8 @@
 
 **Fix.** A node that finds such damage forgets its tip, and so reads as a restarted one does. An update reads a long last entry whole before it creates anything.
 
+**It came back** in about one run in seven on a loaded machine, in 0.5.0 too. A read that had begun before the append found the damage followed the old tip to the new slot, and installed that. Such a read now starts again, from a checkpoint.
+
 **Not chosen.** Deleting the new slot would leave a gap if another node had already built on it.
 
 **Tests.** `write_is_confirmed_behind_a_damaged_last_slot.py` and `capture_is_confirmed_behind_a_busy_regions_damaged_slot.py`, in `tests/faults/cloud`.

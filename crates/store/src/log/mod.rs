@@ -29,8 +29,10 @@ mod slot;
 mod verify;
 mod watch;
 
+use std::mem::replace;
 use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use body::{Body, Piece};
 use cellsync_protocol::Digest;
@@ -134,6 +136,8 @@ pub struct View<S: State> {
     floor: Floor,
     /// With the era in which the store last had it. It is absent until the first read.
     tip: Mutex<Option<(Arc<Tip<S>>, Era)>>,
+    /// How often an append has found the slot before its own damaged.
+    damage_seen: AtomicU64,
     /// When the last read began that found no gap at the end.
     gap_checked: Mutex<Option<Instant>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
@@ -157,6 +161,7 @@ impl<S: State> Log<S> {
             context,
             folder,
             tip: Mutex::default(),
+            damage_seen: AtomicU64::new(0),
             gap_checked: Mutex::default(),
             refreshes: Coalesced::default(),
             readers: Mutex::default(),
@@ -209,6 +214,7 @@ impl<S: State> Log<S> {
             if matches!(rooted, Err(Error::Damaged(_))) {
                 // A read from this tip would go on to the new slot, and never meet the damage.
                 self.tip.lock().take();
+                self.damage_seen.fetch_add(1, Ordering::SeqCst);
             }
             rooted
         };
@@ -401,6 +407,7 @@ impl<S: State> Log<S> {
     }
 
     async fn read_chain(&self) -> Result<Arc<Tip<S>>> {
+        let mut damage_seen = self.damage_seen.load(Ordering::SeqCst);
         let mut known = self.tip.lock().as_ref().map(|(tip, _)| tip.clone());
         for _ in 0..ATTEMPTS {
             let resumed = known.is_some();
@@ -420,7 +427,9 @@ impl<S: State> Log<S> {
             let at_gap = Box::pin(self.ends_at_gap(tip.slot, !resumed, last_listed));
             let (floor, rooted, at_gap) =
                 tokio::try_join!(biased; self.floor.read(), rooted, at_gap)?;
-            if rooted && floor <= start.slot.max(1) {
+            let earlier = replace(&mut damage_seen, self.damage_seen.load(Ordering::SeqCst));
+            // An append may have found damage meanwhile, in a slot that this read has passed.
+            if rooted && floor <= start.slot.max(1) && earlier == damage_seen {
                 if at_gap {
                     return Err(self.gap_at(tip.slot + 1));
                 }

@@ -47,8 +47,9 @@ impl KnownTime {
 
     /// The same for a record, which must also beat the deletes that only other regions have so far.
     fn of_record(self, device: &str, state: &RegionState) -> u64 {
-        let is_ahead = self.deletes_elsewhere > state.highest_own_time(device);
-        self.of_delete(device, state).max(if is_ahead { self.deletes_elsewhere } else { 0 })
+        let yields_to_adds = self.deletes_elsewhere <= state.highest_own_time(device)
+            && state.backlog(device).is_some_and(|backlog| backlog.awaits_adds());
+        self.of_delete(device, state).max(if yields_to_adds { 0 } else { self.deletes_elsewhere })
     }
 }
 

@@ -55,6 +55,11 @@ impl Backlog {
         self.raise(time);
     }
 
+    /// Whether an add that was announced has yet to be logged.
+    pub(crate) fn awaits_adds(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
     pub(super) fn is_over(&self) -> bool {
         self.awaited.is_empty() && self.ahead.is_empty()
     }

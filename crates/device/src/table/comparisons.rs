@@ -10,7 +10,7 @@ use cellsync_protocol::MAX_UPLOAD_STREAMS;
 use cellsync_protocol::v2::{Compared, Comparison, Overruled, Standing, Witness, WriteId};
 
 use super::writes::only;
-use super::{LogName, Table, WriteState};
+use super::{LogName, Slot, Table, WriteState};
 
 /// The cloud looks only at a name's newest streams, so a poor link needn't carry them all.
 const FEWEST_STREAMS: usize = 16;
@@ -61,9 +61,17 @@ impl Table {
         let heard = self.heard.edit();
         heard.has_always_compared = heard.history.is_none();
         heard.compared.values_mut().for_each(|it| it.through = None);
-        for writes in self.logs_mut() {
-            for number in std::mem::take(&mut writes.notes.overwritten) {
-                writes.unsaved.insert(only(number));
+        for home in self.homes.values_mut() {
+            for number in std::mem::take(&mut home.adds.notes.overwritten) {
+                home.adds.unsaved.insert(only(number));
+                // A region that has had no version has no receipts to judge the add again.
+                for at in home.adds.positions(only(number)) {
+                    let Slot { state, is_expired, .. } = home.adds.slots[at];
+                    let is_ended = state == WriteState::EndedByCloud && !is_expired;
+                    if is_ended && home.facts.receipts_through == 0 {
+                        home.set_state(at, WriteState::Live);
+                    }
+                }
             }
         }
     }

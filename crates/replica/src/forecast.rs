@@ -1,8 +1,8 @@
 //! Whether a comparison fits the room that the replica's owner gives it, and in what commits.
 //!
 //! One commit keeps the old version whole until the new one is, and needs room for the old records,
-//! the download and the new records together. Without that room the replica gives up its version,
-//! removes the old records first, and commits as it goes, as a first download does.
+//! the download and the new records together. Without that room the replica keeps its version and
+//! refuses. Only one that has no version to keep commits as it goes.
 
 use std::sync::Arc;
 
@@ -17,8 +17,6 @@ use crate::{Error, Result};
 
 /// A commit takes this part of the passing room, as it may run over by a request and rewrites leaves.
 const COMMIT_SHARE: u64 = 4;
-/// A version is given up only if the records would still fit with this part more.
-const ERROR_SHARE: u64 = 20;
 
 /// The disk space that a step may use. What has been staged counts as free.
 #[derive(Clone, Debug)]
@@ -33,8 +31,6 @@ pub struct Room {
     pub lasting_bytes: u64,
     /// How much more than now it may take on the way.
     pub passing_bytes: u64,
-    /// The most that it may take at the end, if it gives up its version to get there.
-    pub most_bytes_in_parts: u64,
 }
 
 impl Room {
@@ -165,8 +161,7 @@ impl Lessons {
             .then(|| (passing / COMMIT_SHARE / each).clamp(1, u32::MAX.into()))
             // A power of two stays the same after a restart, and so do the requests that were staged.
             .map(|most| 1 << most.ilog2());
-        let gives_up_version = has_version && most_records.is_some();
-        if gives_up_version && final_bytes + written / ERROR_SHARE > room.most_bytes_in_parts {
+        if has_version && most_records.is_some() {
             return None;
         }
         let record_bytes = record_size.installed_bytes;

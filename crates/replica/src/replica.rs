@@ -245,7 +245,7 @@ impl Replica {
         download.first.begin(&self.index.snapshot(), later, &download.staging);
     }
 
-    /// Commits a part. Only the last brings a manifest, and any other gives up the one that was held.
+    /// Commits a part. Only the last brings a manifest.
     pub fn install(&mut self, part: Part) -> Result<()> {
         let outcome = match self.commit(&part) {
             Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part),

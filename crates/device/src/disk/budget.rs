@@ -81,8 +81,6 @@ pub struct Claimant<'a> {
     pub held_bytes: u64,
     pub staged_bytes: u64,
     pub has_version: bool,
-    /// Whether it could go on without that version.
-    pub may_give_up_version: bool,
     pub claim: &'a mut cellsync_replica::Claim,
 }
 
@@ -257,7 +255,7 @@ impl DiskBudget {
 
     /// The room of a replica's next step, or of the next part of one.
     pub fn room_for_step(&self, claimant: Claimant<'_>) -> Result<Room> {
-        let Claimant { region, held_bytes: held, staged_bytes, has_version, claim, .. } = claimant;
+        let Claimant { region, held_bytes: held, staged_bytes, has_version, claim } = claimant;
         self.note_replica(region, held);
         let free = self.available_bytes()?.saturating_add(staged_bytes);
         let room = self.captures_room(0, staged_bytes)?;
@@ -280,7 +278,6 @@ impl DiskBudget {
             }
             None => spare,
         };
-        let in_parts = (held + free).saturating_sub(room / 2);
         Ok(Room {
             region: region.clone(),
             held_bytes: held,
@@ -289,7 +286,6 @@ impl DiskBudget {
             lasting_bytes,
             // What passes may borrow half of what captures have, as they can have it given up.
             passing_bytes: free - free.min(room) / 2,
-            most_bytes_in_parts: if claimant.may_give_up_version { in_parts } else { 0 },
         })
     }
 }

@@ -259,7 +259,6 @@ impl Tablet for Core {
         joined.inspect_err(|_| context.view.retain(is_kept))?;
         let rank = |region: &Arc<Region>| names.iter().position(|name| **name == *region.name);
         all.sort_by_key(|region| rank(region).unwrap_or(usize::MAX));
-        all.iter().enumerate().for_each(|(at, region)| region.set_assigned(at < names.len()));
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
         regions.store(Arc::new(Regions::new(all, names.len())));

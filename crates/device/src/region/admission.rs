@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 
 use cellsync_protocol::{Route, Step};
 use cellsync_replica::{Part, Replica, Room, Source, staged_bytes};
@@ -86,10 +86,6 @@ impl Region {
         self.admission.lock().target_count
     }
 
-    pub fn set_assigned(&self, is_assigned: bool) {
-        self.is_assigned.store(is_assigned, Relaxed);
-    }
-
     /// The room that the replica's upkeep waits for.
     pub fn awaited_bytes(&self) -> u64 {
         self.admission.lock().awaited_bytes
@@ -111,7 +107,6 @@ impl Region {
             held_bytes: replica.size().live_bytes,
             staged_bytes: staged_bytes(&*context.host.disk, &context.folder.replica(&self.name)),
             has_version: replica.view().manifest.is_some(),
-            may_give_up_version: self.is_assigned.load(Relaxed),
             claim: replica.claim(),
         })
     }
@@ -132,7 +127,7 @@ impl Region {
     }
 
     /// Whether the disk is too tight for a pack, as far as its length tells. A comparison finds out
-    /// what it needs before it fetches much, and can be made in parts.
+    /// what it needs before it fetches much.
     pub(super) fn should_compare(&self, step: &Step) -> Result<bool> {
         let (budget, bytes) = (&self.context.budget, pack_bytes(step));
         let mut replica = self.replica.lock();
@@ -209,11 +204,7 @@ impl Region {
             free_bytes,
             room: match way {
                 Way::Disk => room,
-                _ => room.map(|room| Room {
-                    passing_bytes: most_bytes,
-                    most_bytes_in_parts: 0,
-                    ..room
-                }),
+                _ => room.map(|room| Room { passing_bytes: most_bytes, ..room }),
             },
             staged_bytes: 0,
             target_count,

@@ -19,7 +19,7 @@ mod write;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::AtomicU32;
 
 use cellsync_codec::Key;
 use cellsync_index::{Index, ReserveHandle, Snapshot};
@@ -64,8 +64,6 @@ pub struct Region {
     admission: Mutex<admission::Admission>,
     /// How many steps of upkeep have found the replica provisional.
     provisional_steps: AtomicU32,
-    /// Whether it is one of the device's now. The cloud serves any other only to a device with a version.
-    is_assigned: AtomicBool,
 }
 
 /// All that a [`RegionView`] is made from, locked.

@@ -152,7 +152,6 @@ impl Region {
             records: Mutex::default(),
             admission: Mutex::default(),
             provisional_steps: Default::default(),
-            is_assigned: is_assigned.into(),
             context,
         };
         region.context.budget.downloads.note(region.context.folder.replica(name), Weak::new());

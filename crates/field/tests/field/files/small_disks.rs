@@ -92,28 +92,21 @@ async fn a_region_that_grows_behind_deletes_leaves_captures_their_room_through_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_vectors_for_every_record_are_installed_in_the_room_of_the_old_ones() {
+async fn a_tablet_without_room_for_new_vectors_beside_the_old_keeps_its_whole_version() {
     let (site, mut tablet, used) = in_step(8000).await;
     tablet.leave_free(used * 3 / 4);
     site.write(0..8000, 1, |n| n.to_string()).await;
     site.delete_all(7..8).await;
-    let (mut lives, mut was_partial) = (0, false);
-    loop {
-        let options = SyncOptions { max_bytes: Some(400_000), ..SyncOptions::within(MINUTE) };
-        match tablet.engine.sync(options).await {
-            Ok(_) => break,
-            Err(error) => assert!(matches!(error, Error::Budget) && lives < 20, "{error}"),
-        }
+    for life in 0..3 {
+        let error = tablet.try_sync(MINUTE).await.unwrap_err();
+        assert!(matches!(error, Error::RegionTooLarge(_)), "{error}");
         let status = tablet.engine.status();
-        assert_eq!(status.complete, status.versions.contains_key("r"));
-        was_partial |= !status.complete;
-        tablet.add(lives * 10..lives * 10 + 10);
-        // A power loss costs what was staged, so only the first lives end in one.
-        tablet = tablet.restart(|disk, _| _ = (lives < 2).then(|| disk.lose_power()));
-        lives += 1;
+        assert!(status.complete && status.count == 8000 + life * 10, "{status:?}");
+        tablet.add(life * 10..life * 10 + 10);
+        tablet = tablet.restart(|_, _| {});
     }
-    assert!(was_partial && !tablet.has(7));
-    assert_eq!(tablet.sync().await.count, 7999 + lives * 10);
+    tablet.disk.set_capacity(None);
+    assert_eq!(tablet.sync().await.count, 7999 + 30);
 }
 
 #[tokio::test(start_paused = true)]
@@ -234,10 +227,7 @@ async fn in_random_histories_captures_go_on_and_a_region_that_fits_is_caught_up_
     for seed in 0..seeds {
         Box::pin(play_history(seed, &mut outcomes)).await;
     }
-    assert!(
-        ["taken", "refused", "in parts"].iter().all(|it| outcomes.contains_key(it)),
-        "{outcomes:?}"
-    );
+    assert!(["taken", "refused"].iter().all(|it| outcomes.contains_key(it)), "{outcomes:?}");
 }
 
 async fn play_history(seed: u64, outcomes: &mut BTreeMap<&str, u64>) {
@@ -284,10 +274,10 @@ async fn play_history(seed: u64, outcomes: &mut BTreeMap<&str, u64>) {
         match outcome.map_err(|error| error.kind()) {
             Ok(_) => *outcomes.entry("taken").or_default() += 1,
             Err(ErrorKind::DiskFull) => *outcomes.entry("refused").or_default() += 1,
-            Err(ErrorKind::Stopped) if tablet.engine.status().complete => {}
-            Err(ErrorKind::Stopped) => *outcomes.entry("in parts").or_default() += 1,
+            Err(ErrorKind::Stopped) => {}
             Err(_) => panic!("{story}"),
         }
+        assert!(tablet.engine.status().complete, "{story}");
         match rng.random_range(0..4) {
             0 => tablet = tablet.restart(|_, _| {}),
             1 => tablet = tablet.restart(|disk, _| disk.lose_power()),
@@ -304,8 +294,8 @@ async fn play_history(seed: u64, outcomes: &mut BTreeMap<&str, u64>) {
     }
 }
 
-/// Another tablet with an endless disk shows what the region takes. It fits if that is well under
-/// half of what the first tablet's own captures leave.
+/// Another tablet with an endless disk shows what the region takes. It fits if that, its download
+/// and the old index are well under half of what the first tablet's own captures leave.
 async fn check_catches_up(site: &Site, tablet: &Tablet, records: &Range<u64>, story: &str) {
     _ = tablet.try_sync_files(60 * MINUTE).await;
     let Err(error) = tablet.try_sync(60 * MINUTE).await else {
@@ -321,8 +311,7 @@ async fn check_catches_up(site: &Site, tablet: &Tablet, records: &Range<u64>, st
         files.filter(|(path, _)| path.to_string_lossy().contains(part)).map(|it| it.1).sum()
     };
     let own = bytes_under(tablet, "/captures/") + bytes_under(tablet, "/own/");
-    let needed = bytes_under(&other, "/replica/");
+    let needed = 2 * bytes_under(&other, "/replica/") + bytes_under(tablet, "/replica/");
     assert!(needed > (CAPACITY - own) * 2 / 5, "{story}, and then {error} for {needed} bytes");
-    let held = tablet.engine.status();
-    assert!(held.complete || held.count > 0, "{story}");
+    assert!(tablet.engine.status().complete, "{story}");
 }

@@ -152,7 +152,8 @@ impl<T: FileFolder> FileSyncer<T> {
                 let Some(answer) = self.while_link_is_free(Direction::Fetch, asked).await else {
                     return Ok(Turn::GaveWay);
                 };
-                let is_deleted = answer?;
+                // A cloud that keeps no files has deleted none, and the tablet lacks nothing.
+                let is_deleted = !answer.as_ref().is_err_and(Failure::rejects_request) && answer?;
                 self.offload(move |folder| folder.settle_cached(name, is_deleted)).await?;
                 self.report(Direction::Fetch, None);
                 return Ok(Turn::Done);

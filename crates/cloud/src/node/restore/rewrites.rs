@@ -25,7 +25,9 @@ struct Write {
 enum Kind {
     /// An upsert, or a row of an import.
     DroppedRecord,
+    /// Or a row that an import of unknown ids may have had, as that can't be relied on to undo a delete.
     DroppedPatch,
+    DroppedPromotion,
     OfficeDelete,
     DeviceDelete,
     DeviceAdd,
@@ -54,9 +56,11 @@ pub(super) struct Rewrites {
 
 impl Import {
     fn write_to(&self, id: &str) -> Option<Write> {
-        let has_id = self.keys.as_ref().is_none_or(|keys| keys.contains(&Key::of(id)));
-        let (version, timestamp) = (self.version, self.timestamps.of(id));
-        has_id.then_some(Write { version, kind: Kind::DroppedRecord, timestamp })
+        let kind = match &self.keys {
+            Some(keys) => keys.contains(&Key::of(id)).then_some(Kind::DroppedRecord)?,
+            None => Kind::DroppedPatch,
+        };
+        Some(Write { version: self.version, kind, timestamp: self.timestamps.of(id) })
     }
 }
 
@@ -70,7 +74,10 @@ impl Rewrites {
             // Such a repeat is carried over with its resend, and adds nothing to its original.
             _ if *is_repeat => {}
             // A promotion names its capture, and so is skipped if that has been replaced.
-            Act::Upsert(_) if *is_promotion => _ = self.dropped_versions.insert(version),
+            Act::Upsert(it) if *is_promotion => {
+                self.dropped_versions.insert(version);
+                self.note_kept(&it.id, write(Kind::DroppedPromotion, Timestamp::NONE));
+            }
             Act::Upsert(it) => {
                 self.note_dropped(&it.id, write(Kind::DroppedRecord, timestamps.of(&it.id)))
             }
@@ -147,13 +154,13 @@ impl Rewrites {
 
         let own = BTreeSet::from_iter(written_since.iter().filter(|id| self.has_dropped(id)));
         for id in self.by_id.keys().filter(|id| !own.contains(id)) {
-            if let Some((by, is_patched_since)) = self.superseding(id, &undone) {
+            if let Some((by, is_followed)) = self.superseding(id, &undone) {
                 let cause = match by.kind {
                     Kind::DeviceAdd => Supersession::WrittenAgain,
                     _ => Supersession::Deleted,
                 };
                 // A held capture makes no version of its own.
-                let before = is_patched_since.then_some(by.version + 1);
+                let before = is_followed.then_some(by.version + 1);
                 all.push(entry(Some(id), cause, None, before));
             }
         }
@@ -163,7 +170,8 @@ impl Rewrites {
         all
     }
 
-    /// The write to `id` that was carried over and that a repeat would undo, and whether a patch followed.
+    /// The write to `id` that was carried over and that a repeat would undo, and whether one
+    /// followed that must be repeated.
     fn superseding(&self, id: &str, undone: &Undone) -> Option<(Write, bool)> {
         let mut writes = Vec::from_iter(self.imports.iter().filter_map(|it| it.write_to(id)));
         writes.extend(&self.by_id[id]);
@@ -184,6 +192,7 @@ impl Rewrites {
                     highest = highest.or(Some(write.timestamp));
                     superseding = superseding.map(|(by, _)| (by, true));
                 }
+                Kind::DroppedPromotion => superseding = superseding.map(|(by, _)| (by, true)),
                 Kind::OfficeDelete if highest.is_some() => {
                     highest = highest.max(Some(write.timestamp));
                     superseding = Some((write, false));

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cellsync::{Capture, Device, Options};
-use cellsync_cloud::api::{Changes, Enrolment, Record, Restore, Role};
+use cellsync_cloud::api::{CaptureMode, Changes, Enrolment, Record, RegionSettings, Restore, Role};
 use cellsync_cloud::{Client, Config, StoreAt, Tls, Tuning};
 use cellsync_host::Host;
 use cellsync_protocol::v2::{self, Health, Poll};
@@ -113,6 +113,11 @@ async fn upsert(client: &Client, region: &str, id: String) -> u64 {
     client.change(region, &Changes::upserts(vec![record])).await.unwrap()
 }
 
+async fn share_captures(client: &Client) {
+    let settings = RegionSettings { captures: Some(CaptureMode::Share), keep_captures: None };
+    client.put_region("north", &settings).await.unwrap();
+}
+
 fn trusting(ca: &[u8]) -> reqwest::Client {
     reqwest::Client::builder().tls_certs_only(reqwest::Certificate::from_pem(ca)).build().unwrap()
 }
@@ -163,6 +168,7 @@ async fn a_rolling_restart_fails_no_sync_and_loses_no_capture() {
     let (client, done) = (nodes[0].client(), CancellationToken::new());
     let stop = done.clone().drop_guard();
     upsert(&client, "north", fresh_name()).await;
+    share_captures(&client).await;
     let tokens = client.enroll((0..4).map(|n| enrolment(format!("t{n}"))).collect()).await.unwrap();
     let tablets = Vec::from_iter(tokens.iter().map(|token| {
         let options =
@@ -198,6 +204,7 @@ async fn a_backup_taken_under_load_is_whole_and_a_device_refills_what_it_lacks()
     for n in 0..20 {
         upsert(&client, "north", n.to_string()).await;
     }
+    share_captures(&client).await;
     let token = client.enroll(vec![enrolment("t".into())]).await.unwrap().remove(0);
     let load = async {
         while !done.load(Relaxed) {

@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 
 use crate::harness::{DIM, KEY, Server, Site, fails, npy, request, succeeds, vectors};
 
-/// Windows takes the first three for one name, and reserves the last.
-const REGIONS: [&str; 4] = ["North", "north", "north.", "con"];
+/// Windows takes the first two for one name, and reserves the last.
+const REGIONS: [&str; 3] = ["North", "north.", "con"];
 const ROWS: usize = 2000;
 
 fn other_command(site: &Site, line: &str) -> Command {
@@ -49,7 +49,6 @@ fn a_tablet_that_is_killed_while_it_syncs_loses_nothing_and_scores_as_on_linux()
     const KILLS: usize = 10;
     let site = Site::with_cloud();
     let enroll = |name| site.run(&format!("enroll {name} --region {}", REGIONS.join(" --region ")));
-    // Only a name that a tablet has already may differ from a region's by its case alone.
     site.run(&format!("collection --dim {DIM}"));
     let token = enroll("unharmed");
     for (seed, region) in (0..).zip(REGIONS) {

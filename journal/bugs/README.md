@@ -39,6 +39,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [Saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
+- [What independent tests found in this release's fixes](open-finds-in-the-fixes-of-0-6-0.md)
 - [The simulator's seeds that still fail](open-seeds.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
@@ -56,6 +57,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A survey with old questions lifted a write that was logged](a-survey-with-old-questions.md)
 - [An admin write ended captures that waited behind another region's](admin-write-and-another-regions-adds.md)
 - [An admin write ended captures that the cloud had never seen](admin-write-over-a-backlog.md)
+- [An upsert fell below a delete that another region had logged](upsert-fell-below-a-delete-elsewhere.md)
 - [On Android, a restart of the app counted as a reboot](android-hid-the-boot.md)
 - [Wrong calendars that leave no trace](calendars-that-leave-no-trace.md)
 - [A tablet's check for conflicts was refused as too old](check-for-conflicts-was-refused.md)
@@ -97,6 +99,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [After a lossy restore, an import ended a correction unlisted](import-ended-a-correction-unlisted.md)
 - [A lone tablet was told of conflicts with itself](lone-tablet-had-conflicts.md)
 - [A tablet went on finding a held capture that was overwritten](overwritten-held-capture-stayed.md)
+- [An overwritten capture stayed hidden after a restore lost its winner](overwritten-capture-outlived-its-winner.md)
 
 ### Retried adds, and keys that are used again
 
@@ -214,6 +217,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [A delete erased a new file, and a share or a late write brought a deleted one back](calls-on-a-file-had-no-order.md)
 - [A deleted file stayed in tablets' caches](deleted-file-stayed-in-caches.md)
+- [Wanting a cached file failed every sync of files](cached-file-failed-each-sync.md)
 - [A fast clock on the operator's machine erased every photo](fast-clock-erased-new-files.md)
 - [A hanging or full place of files stopped more than files](files-took-a-nodes-threads-and-disk.md)
 - [A list of files skipped most on a bucket with no order, and failed on Python 3.10](list-of-files-assumed-too-much.md)
@@ -474,6 +478,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A capture that a restore had carried over was logged again, and undid its delete](carried-capture-was-logged-again.md)
 - [How a restore carries a lost history over](carrying-a-lost-history.md)
 - [`verify` and a whole restore passed over the list of conflicts](conflicts-were-left-out-of-restores.md)
+- [A restore missed a delete, and named a promotion that had to be repeated](restore-named-the-wrong-writes.md)
 - [A restore undid writes that only its copy had](copy-ahead-of-the-lost-store.md)
 - [A saved cursor hid the promotions that a restore had undone](cursor-hid-undone-promotions.md)
 - [A delete from before a restore came back in the next one](early-delete-came-back.md)

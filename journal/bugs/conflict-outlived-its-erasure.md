@@ -8,6 +8,6 @@
 
 **Fix.** Every collection removes those under the floor.
 
-**Tests.** `conflicts_keep_erased_ids_after_going_back.py`, and `a_collection_removes_the_conflicts_that_an_earlier_one_has_left`.
+**Tests.** `conflicts_keep_erased_ids_after_going_back.py`, `one_failed_collection_keeps_a_conflicts_id_for_good.py` and `a_collection_removes_the_conflicts_that_an_earlier_one_has_left`.
 
 **Cost.** One listing for each region in each collection.

@@ -8,4 +8,6 @@
 
 **Lead.** Add the reserve's growth to the forecast in `crates/replica/src/forecast.rs`.
 
+**Since a tablet keeps its version,** this change is refused with `RegionTooLarge` instead, though its result would fit. The forecast still leaves the reserve out, and no test shows that now.
+
 **Test.** `long_payloads_that_compress_well_are_installed_on_a_disk_of_a_few_megabytes`, which is expected to fail.

@@ -144,3 +144,15 @@ Nine of the 14,000 failed, and all still do. No trace shows a loss or a wrong re
 | 9013384 | Before the restore, a closed node answers a read with a 500, "editions lacks slot 5: put that object back from a backup". That is a false alarm of the product, as the store has that slot. Two writers had just stored editions 5 to 7. A debugger shows that the error comes from the check for a gap after an append, and the trace shows that neither that append nor its delete reached the store. So it is inferred that the closed node published its own edition 5 in memory, and took the store's edition 6, which has another parent, for a sign of a gap. Nothing is lost. Whether the next read succeeds is not shown. |
 | 9018731 | A sync timed out after a restore, with the message of the slow seeds above. It was not traced. |
 | 9019709 | An open is refused, as the disk reads neither file of the journal, like 6019389. It was not traced. |
+
+## Seeds 0 to 1,999, on the way to 0.6.0
+
+Five failed, and `open_seeds.rs` names four. Whether 0.5.0 has the bugs of 998 and 1642 is not known, as its seeds play differently. Neither has a direct test.
+
+| Seed | What is seen | How far it is traced |
+| --- | --- | --- |
+| 522 | One folder added `k1` offline, and another then deleted `k2`. The office's later upsert of `k1` lost to that add. | A fault of the model, which is mended. It put the upsert above the delete of another id, but [such a delete may be ahead of older adds](admin-write-over-a-backlog.md), and now counts for its own id alone. The check is that much looser. |
+| 769 | A restore refuses, as it can't make a confirmed rollback again without an edition. | The run's retention is seconds. It looks like 9009856, which is a guess. |
+| 998 | A folder is put back, and adds a key that it had deleted since its backup. The tablet has been moved meanwhile. The add wins in the former region, and the app is told of no conflict. | No request follows the upload of that add, so its check was never made, or came before it. |
+| 1485 | After a restore, a sync times out. | Its tablet has had 268 opens, as in 1314. |
+| 1642 | A moved tablet's delete loses to the office's upsert in the former region, and `overruled_writes` stays 0. | Only the trace was read. As in 998, the write is in a region that the folder leaves during that sync. |

@@ -129,7 +129,7 @@ async fn refuse_longer_payloads() -> (Site, Tablet) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "DiskFull")]
+#[should_panic(expected = "RegionTooLarge")]
 async fn long_payloads_that_compress_well_are_installed_on_a_disk_of_a_few_megabytes() {
     let (site, tablet) = refuse_longer_payloads().await;
     // These are longer on the link, and take next to nothing on the disk.

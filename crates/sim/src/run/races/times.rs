@@ -35,7 +35,8 @@ impl Times {
     }
 
     /// The back office's write follows all that its region has, and an upsert also the tablet's
-    /// deletes elsewhere. It comes before whatever was made after those.
+    /// deletes elsewhere. It comes before whatever was made after those. The delete of another id
+    /// may count for that id alone, as it may be ahead of older adds.
     pub fn note_office_write(&mut self, order: &Order, write: usize, region: &str) {
         let deletes = |write: &usize| order.get(*write).1.is_none();
         let mut followed = order.logged_in(&[region]);
@@ -43,7 +44,8 @@ impl Times {
             let logged = order.logged().into_iter();
             followed.extend(logged.filter(|it| deletes(it) && self.made.contains_key(it)));
         }
-        let start = followed.iter().map(|it| *self.places[it].start()).max();
+        let must_follow = |it: &&usize| !deletes(it) || order.get(**it).0 == order.get(write).0;
+        let start = followed.iter().filter(must_follow).map(|it| *self.places[it].start()).max();
         let end = followed.iter().map(|it| *self.places[it].end()).max();
         self.places.insert(write, start.unwrap_or_default()..=end.unwrap_or_default());
     }

@@ -62,7 +62,7 @@ fn a_tablet_that_is_killed_while_it_syncs_loses_nothing_and_scores_as_on_linux()
     let (token, captures) = (enroll("killed"), vectors(2 * KILLS, 9));
     let (mut rng, mut interrupted) = (ChaCha8Rng::seed_from_u64(1), 0);
     for round in 0..KILLS {
-        site.cloud().call("POST /v1/regions/north/changes", json!({"delete": [round.to_string()]}));
+        site.cloud().call("POST /v1/regions/North/changes", json!({"delete": [round.to_string()]}));
         if round == KILLS / 2 {
             site.run("retrain");
         }

@@ -178,6 +178,16 @@ class Site:
             if CONTROL or report["writes"][-1].get("payload") == "first":
                 self.make(write)
 
+    def copy_revocations(self):
+        folder = self.dir / "live/revocations"
+        self.has_copied_revocations = any(folder.glob("*"))
+        if self.has_copied_revocations:
+            shutil.copytree(folder, self.dir / "live-2/revocations")
+
+    def repeat_logged_revocation(self):
+        if not self.has_copied_revocations:
+            self.rig.cli("revoke", "stolen")
+
     def check_result(self):
         assert self.rig.cli("verify").startswith("sound")
         assert "closed" not in self.rig.cli("status")
@@ -200,9 +210,7 @@ class Site:
             "Copy the backup to an empty prefix.": None,
             "Restore the copy.": None,
             "Keep the tablets away from the nodes": keep_tablets_away,
-            "Copy the closed store's folder `revocations/` into `NEW`.": lambda: shutil.copytree(
-                self.dir / "live/revocations", self.dir / "live-2/revocations"
-            ),
+            "Copy the closed store's folder `revocations/` into `NEW`.": self.copy_revocations,
             "Start the nodes with `--store s3://BUCKET/live-2`.": lambda: self.start_nodes(
                 "live-2"
             ),
@@ -222,7 +230,7 @@ class Site:
             "Point your backup job at the new prefix.": lambda: self.rig.cli(
                 "backup", "--store", self.dir / "live-2", self.dir / "nightly-2"
             ),
-            "If `revocations/` was gone": None,
+            "If `revocations/` was empty or gone": self.repeat_logged_revocation,
             "and start the nodes on `NEW`.": lambda: self.start_nodes("live-2"),
         }
         for step in steps:
@@ -271,29 +279,38 @@ class Site:
         }
 
 
-def go_back_and_revoke(site):
-    """The store goes back, and its lost objects are put back after a revocation."""
+def go_back_and_revoke(site, node_runs):
+    """The store goes back, and its lost objects are put back after a revocation.
+
+    A node that runs meanwhile soon moves the revocation from its folder into the broken log.
+    """
     live, old, snapshot = (site.dir / name for name in ("live", "old", "snapshot"))
     close(site.node), shutil.copytree(live, snapshot), site.start_nodes()
     office = site.work_since_the_backup()
     close(site.node), live.rename(old), snapshot.rename(live), site.start_nodes()
     assert "closed" in site.rig.cli("status")
     site.rig.cli("revoke", "stolen")
+    node_runs or close(site.node)
     shutil.copytree(old, live, dirs_exist_ok=True)
+    deadline = time.monotonic() + 15
+    while node_runs and any(live.glob("revocations/*")) and time.monotonic() < deadline:
+        time.sleep(0.2)
     return office
 
 
 def main(rig, _):
     assert list(procedures()) == [WITH, WITHOUT, PUTTING_BACK]
     is_wrong = False
-    for number, (title, steps) in enumerate(procedures().items()):
+    plays = [(WITH, False), (WITHOUT, False), (PUTTING_BACK, False), (PUTTING_BACK, True)]
+    for number, (title, node_runs) in enumerate(plays):
         site = Site(rig, f"site{number}")
         if title == PUTTING_BACK:
-            office = go_back_and_revoke(site)
+            office = go_back_and_revoke(site, node_runs)
         else:
             site.write("revoke", "stolen")
             office = site.work_since_the_backup()
-        site.play(steps)
+        site.play(procedures()[title])
+        assert title != PUTTING_BACK or node_runs or site.has_copied_revocations
         print(f"{title}: {(differences := site.differences(office)) or 'right'}")
         is_wrong |= bool(differences)
     return is_wrong

@@ -5,7 +5,6 @@ use anyhow::{Error, Result, bail};
 /// Each seed, and a part of its message.
 const OPEN_SEEDS: &[(u64, &str)] = &[
     (769, "can't be made again without edition"),
-    (998, "the app isn't told of t0/k2's conflict"),
     (1485, "the sync timed out"),
     (1642, "have lost, and the status counts 0"),
 ];

@@ -51,6 +51,7 @@ pub(super) async fn list(
 type Findings = (Vec<v2::Conflict>, Vec<Comparison>);
 
 /// Answers a device's `check`. One that fails gets 503, so that no sync ends with a conflict unlisted.
+/// No retry mends a damaged log, so that gives no answer, and the device asks again in its next sync.
 pub(super) async fn find(
     cloud: &Cloud,
     access: &Access,
@@ -69,9 +70,14 @@ pub(super) async fn find(
     };
     let found = timeout(PATIENCE, Box::pin(search)).await;
     let found = found.unwrap_or_else(|_| Err(Error::Unavailable("it took too long".into())));
-    found.map(Some).map_err(|error| {
+    found.map(Some).or_else(|error| {
         tracing::warn!(device = access.device, %error, "a search for conflicts has failed");
-        ApiError::unavailable(format!("the search for conflicts has failed: {error}"))
+        match error {
+            Error::Damaged(_) => Ok(None),
+            _ => {
+                Err(ApiError::unavailable(format!("the search for conflicts has failed: {error}")))
+            }
+        }
     })
 }
 

@@ -65,7 +65,8 @@ impl Table {
         for (numbers, stream) in self.logs().flat_map(|(_, log)| log.streams.iter()) {
             lasts.entry(stream.id).and_modify(|it| *it = (stream.seqs(numbers).end - 1).max(*it));
         }
-        let is_overtaken = statuses.iter().any(|(id, it)| it.logged.last() > Some(lasts[id]));
+        // A delete counts as logged only once every write region has it.
+        let is_overtaken = statuses.iter().any(|(id, it)| it.announced > lasts[id]);
         for (witness, &slot) in standing.witnesses.iter().zip(slots.unwrap_or_default()) {
             self.note_upload(witness, if is_overtaken { witness.position.slot } else { slot });
         }

@@ -147,12 +147,12 @@ Nine of the 14,000 failed, and all still do. No trace shows a loss or a wrong re
 
 ## Seeds 0 to 1,999, on the way to 0.6.0
 
-Five failed, and `open_seeds.rs` names four. Whether 0.5.0 has the bugs of 998 and 1642 is not known, as its seeds play differently. Neither has a direct test.
+Five failed. Whether 0.5.0 has the bugs of 998 and 1642 is not known, as its seeds play differently.
 
 | Seed | What is seen | How far it is traced |
 | --- | --- | --- |
 | 522 | One folder added `k1` offline, and another then deleted `k2`. The office's later upsert of `k1` lost to that add. | A fault of the model, which is mended. It put the upsert above the delete of another id, but [such a delete may be ahead of older adds](admin-write-over-a-backlog.md), and now counts for its own id alone. The check is that much looser. |
 | 769 | A restore refuses, as it can't make a confirmed rollback again without an edition. | The run's retention is seconds. It looks like 9009856, which is a guess. |
-| 998 | A folder is put back, and adds a key that it had deleted since its backup. The tablet has been moved meanwhile. The add wins in the former region, and the app is told of no conflict. | No request follows the upload of that add, so its check was never made, or came before it. |
+| 998 | A folder is put back, and adds a key that it had deleted since its backup. The tablet has been moved meanwhile. The add wins in the former region, and the app is told of no conflict. | [Fixed](moved-tablets-restored-folder-checked-nothing.md). |
 | 1485 | After a restore, a sync times out. | Its tablet has had 268 opens, as in 1314. |
-| 1642 | A moved tablet's delete loses to the office's upsert in the former region, and `overruled_writes` stays 0. | Only the trace was read. As in 998, the write is in a region that the folder leaves during that sync. |
+| 1642 | A moved tablet's delete loses to the office's upsert in the former region, and `overruled_writes` stays 0. | From reading: the office may have known of any delete that another region has, so its write wins by right. Here it was made before that delete had been sent anywhere. The later write does win, and only the count misses it. |

@@ -34,9 +34,19 @@ impl Goal {
     /// Takes the writes beyond it out of the stream's unsent ones.
     pub fn trim(&self, stream: &mut Stream) {
         if let Some(lasts) = &self.lasts {
-            // A survey may turn an earlier release's deletes into a new stream.
-            let if_new = if stream.home.is_none() { stream.last } else { 0 };
-            let end = *lasts.lock().entry(stream.id).or_insert(if_new) + 1;
+            let mut lasts = lasts.lock();
+            // A survey may make a new stream of an earlier release's deletes, or of a new folder's adds.
+            let if_new = || match &stream.home {
+                None => stream.last,
+                Some(home) => {
+                    let is_source =
+                        |(id, _): &(&_, _)| Stream::id_once_moved(**id, home) == stream.id;
+                    lasts.iter().find(is_source).map_or(0, |(_, last)| *last)
+                }
+            };
+            let last = lasts.get(&stream.id).copied().unwrap_or_else(if_new);
+            lasts.insert(stream.id, last);
+            let end = last + 1;
             stream.unsent = stream.unsent.ranges().map(|it| it.start..it.end.min(end)).collect();
         }
     }

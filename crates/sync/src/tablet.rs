@@ -173,6 +173,15 @@ pub struct Stream {
     pub has_unconfirmed: bool,
 }
 
+impl Stream {
+    /// A stream has one home, so its adds get another name if a first survey moves them to `region`.
+    /// Each copy of a folder gives them the same, so the cloud logs them once.
+    pub fn id_once_moved(id: StreamId, region: &str) -> StreamId {
+        let hash = cellsync_protocol::Digest::of_value(&(id, region));
+        StreamId(std::array::from_fn(|at| hash.0[at]))
+    }
+}
+
 /// What the cloud has of some streams.
 pub type Statuses = [(StreamId, StreamStatus)];
 

@@ -19,6 +19,9 @@ pub(super) struct Holdings {
     left: BTreeSet<String>,
     /// Those that it was ordered to drop instead.
     dropped: BTreeSet<String>,
+    /// Whether it has been seen to hold its first region since that changed. Release 0.5.0 drops this.
+    #[serde(default)]
+    has_arrived: bool,
     /// The slot that last changed its regions or its token.
     pub slot: u64,
 }
@@ -47,6 +50,11 @@ impl Control {
             let has_old_regions = !left.is_empty() || !dropped.is_empty();
             !held.contains(region) || (has_old_regions && self.lacked_regions(name).is_empty())
         })
+    }
+
+    /// Whether some folder of a device is known to have heard of its present first region.
+    pub fn has_arrived(&self, name: &str) -> bool {
+        self.holdings.get(name).is_some_and(|holdings| holdings.has_arrived)
     }
 
     pub(super) fn may_search_old_regions(&self, name: &str) -> bool {
@@ -79,6 +87,7 @@ impl Control {
         holdings.left.extend(old.regions.iter().cloned());
         holdings.left.retain(|region| !new.reads(region));
         holdings.dropped.retain(|region| !new.reads(region));
+        holdings.has_arrived &= old.regions.first() == new.regions.first();
         holdings.slot = slot;
     }
 
@@ -92,6 +101,7 @@ impl Control {
             MoveEdit::End => holdings.left.clear(),
             MoveEdit::Arrived(region) if device.reads(region) => {
                 holdings.held.insert(region.clone());
+                holdings.has_arrived |= device.regions.first() == Some(region);
                 if device.regions.iter().all(|region| holdings.held.contains(region)) {
                     (holdings.left, holdings.dropped) = Default::default();
                 }

@@ -56,6 +56,7 @@ pub(super) fn standing<'a>(
         node_ms: (node_ms.abs_diff(store_ms) > Standing::CLOCKS_AGREE_MS).then_some(node_ms),
         latest_slot_ms: None,
         last_write_slot: None,
+        has_arrived: access.control().has_arrived(&access.device).then_some(true),
         dated_after_ms: dates.clone().try_fold(0, |last, (_, ms)| Some(ms?.max(last))),
         drop_first: access.control().drops_first(&access.device),
     };

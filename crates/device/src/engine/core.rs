@@ -17,7 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use super::upkeep::{self, TableUpkeep};
-use super::{status, uploads, wipe};
+use super::{stale_token, status, uploads, wipe};
 use crate::Status;
 use crate::context::Context;
 use crate::disk::MEASURED_CAPTURES;
@@ -193,6 +193,7 @@ impl Tablet for Core {
     }
 
     fn take_survey(&self, findings: &Findings) -> Result<(), LocalError> {
+        stale_token::correct_first_region(self, findings)?;
         uploads::take_survey(self, findings);
         Ok(())
     }

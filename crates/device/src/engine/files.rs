@@ -76,7 +76,7 @@ impl Engine {
 
 impl Core {
     /// It is `u64::MAX` while a region holds its captures, and after each such time another number.
-    fn mark_of_holds(&self, region: &str) -> u64 {
+    pub(super) fn mark_of_holds(&self, region: &str) -> u64 {
         let table = self.context.table.lock();
         let Some((_, home)) = table.homes().find(|(name, _)| &***name == region) else { return 0 };
         // Release 0.5.0 has marked its files with the first alone.

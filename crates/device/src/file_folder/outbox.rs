@@ -168,6 +168,26 @@ impl Files {
         Ok(file.0)
     }
 
+    /// Has all the files go to `region`, durably.
+    pub fn redirect(&self, region: &Arc<str>, mark: u64) -> Result<()> {
+        let _changing = self.outbox.lock();
+        let files = self.list(OUT)?.into_iter().filter_map(|entry| parse_entry(&entry));
+        let misled = Vec::from_iter(files.filter(|file| file.1 != *region));
+        for file in &misled {
+            let right = (file.0, region.clone(), mark);
+            self.disk.rename(&self.outgoing_path(file), &self.outgoing_path(&right))?;
+            let mut queue = self.queues.outgoing.lock();
+            queue.remove(file);
+            queue.push_back(right);
+            drop(queue);
+            *self.unsent_bytes.lock() = None;
+        }
+        if !misled.is_empty() {
+            self.disk.sync_dir(&self.root.join(OUT))?;
+        }
+        Ok(())
+    }
+
     /// An outgoing file with this name, for whichever region.
     pub(super) fn outgoing_named(&self, name: FileName) -> Option<Outgoing> {
         let queue = self.queues.outgoing.lock();

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use cellsync_codec::Key;
 use cellsync_index::Original;
 use cellsync_protocol::capture_id;
+use cellsync_sync::Stream;
 use parking_lot::MutexGuard;
 
 use super::keys::Restored;
@@ -17,6 +18,8 @@ use crate::files::if_found;
 use crate::log::{Add, Addition, Appender, Line};
 use crate::view::Unindexed;
 use crate::{Error, Result, payload};
+
+const ADDS_TAKEN_AT_ONCE: usize = 256;
 
 /// A checked add.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +84,38 @@ impl Region {
     /// it `takes_new` all but those that restore a capture. Many adds at once are searchable only
     /// after [`Region::make_adds_searchable`].
     pub fn add(&self, adds: &[NewAdd<'_>], takes_new: bool) -> Result<()> {
+        self.append(adds, || self.without_retries(adds, takes_new))
+    }
+
+    /// Saves here the adds with these `numbers` in `other`, with their times. Each then ends there.
+    pub fn take_over(&self, other: &Region, numbers: &[u64]) -> Result<()> {
+        for numbers in numbers.chunks(ADDS_TAKEN_AT_ONCE) {
+            let originals = other.read(numbers)?;
+            let state = other.state();
+            let moved = numbers.iter().zip(&originals).filter_map(|(&number, original)| {
+                let (slot, original) = (state.adds().slot(number)?, original.as_ref()?);
+                let (key, payload, vector) =
+                    (&*original.key, &*original.payload, &*original.vector);
+                let mut id = state.adds().write_id(slot);
+                id.stream = Stream::id_once_moved(id.stream, &self.name);
+                let add = NewAdd { index: 0, hash: slot.key, key, payload, vector };
+                Some((add, Some(Restored { id, time: slot.time })))
+            });
+            let moved = Vec::from_iter(moved);
+            drop(state);
+            self.append(&Vec::from_iter(moved.iter().map(|(add, _)| *add)), || Ok(moved))?;
+            self.make_adds_searchable()?;
+            drop(other.shown_state());
+        }
+        Ok(())
+    }
+
+    /// Logs those of `adds` that `choose` gives, once no call with any of their keys is under way.
+    fn append<'a>(
+        &self,
+        adds: &[NewAdd<'a>],
+        choose: impl FnOnce() -> Result<Vec<(NewAdd<'a>, Option<Restored>)>>,
+    ) -> Result<()> {
         let tuning = &self.context.tuning;
         let mut end = self.end.lock();
         if !end.unproven.is_empty() {
@@ -95,7 +130,7 @@ impl Region {
         {
             self.sync_log(&mut end);
         }
-        let adds = self.without_retries(adds, takes_new)?;
+        let adds = choose()?;
         if adds.is_empty() {
             return Ok(());
         }

@@ -58,6 +58,10 @@ struct Race<'a> {
     backups: Vec<(Arc<MemoryDisk>, Folder)>,
     /// The regions that are or have been the tablet's first.
     write_regions: BTreeSet<&'static str>,
+    /// The regions that a copy has held since they became the tablet's, once that has been moved.
+    held: Option<BTreeSet<&'static str>>,
+    /// Whether a copy has come to hold the first region since that changed.
+    has_arrived: bool,
     times: Times,
     /// The writes of all the folders.
     by_folders: WriteSet,
@@ -82,6 +86,8 @@ impl Run {
             folders,
             backups: Vec::new(),
             write_regions,
+            held: None,
+            has_arrived: false,
             times: Times::default(),
             by_folders: WriteSet::new(),
         };
@@ -241,6 +247,11 @@ impl Race<'_> {
     async fn reassign(&mut self) -> Result<()> {
         let regions = self.run.world.any_assignment();
         self.run.admin.assign("t0", &regions).await.required()?;
+        let before = &self.run.tablets[0].regions;
+        if *before != regions {
+            self.held.get_or_insert_default().retain(|it| regions.contains(it));
+            self.has_arrived &= before[0] == regions[0];
+        }
         self.write_regions.insert(regions[0]);
         self.run.tablets.iter_mut().for_each(|tablet| tablet.regions.clone_from(&regions));
         Ok(())
@@ -262,6 +273,18 @@ impl Race<'_> {
         let shown = tablet.contents(&engine)?.0;
 
         let (logged, folder) = (self.order.logged(), &mut self.folders[copy]);
+        // A new folder's token may name a region that the tablet had left.
+        if self.has_arrived && folder.write_regions.is_empty() {
+            for (write, home) in &mut folder.writes {
+                if home.is_some_and(|home| !self.order.logged_in(&[home]).contains(write)) {
+                    *home = Some(tablet.regions[0]);
+                }
+            }
+        }
+        if let Some(held) = &mut self.held {
+            self.has_arrived |= !held.contains(tablet.regions[0]);
+            held.extend(&tablet.regions);
+        }
         let mut last_new = BTreeMap::new();
         for (&write, &home) in &folder.writes {
             if !logged.contains(&write) {

@@ -235,6 +235,7 @@ impl Tablet {
         self.forget_writes([Batch::FIRST; _]);
         (self.disk, self.backup) = (MemoryDisk::new(self.world.sim.seed()), None);
         self.acknowledged.clear();
+        self.was_emptied = true;
         (self.has_opened, self.was_complete, self.outage) = (false, false, None);
         self.log_damage.iter_mut().for_each(|damage| damage.is_unreadable = false);
     }

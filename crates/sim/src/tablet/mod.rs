@@ -91,6 +91,7 @@ pub(crate) struct Tablet {
     /// Its full disk refuses new folders and empty files too.
     names_need_room: bool,
     has_opened: bool,
+    was_emptied: bool,
     /// Its next starts sync and check in the background, at the default intervals.
     has_default_pace: bool,
     backup: Option<Backup>,
@@ -161,6 +162,7 @@ impl Tablet {
             has_small_disk: false,
             names_need_room: world.sim.chance(0.5),
             has_opened: false,
+            was_emptied: false,
             has_default_pace: false,
             backup: None,
             clock: WallClock::new(&world.sim),

@@ -134,6 +134,10 @@ impl Tablet {
     pub fn add(&self, engine: &Engine, reuse: f64) -> Result<()> {
         let (world, sim) = (&self.world, &self.world.sim);
         let home = &engine.status().regions[0];
+        // The first survey may take such an add to another region, which the races of writers play.
+        if self.was_emptied && home != self.regions[0] && engine.status().versions.is_empty() {
+            return Ok(());
+        }
         // A key is free once the tablet has deleted it, and until the back office's record arrives.
         let is_unseen =
             |id: &str| !self.may_have_index_damage() && matches!(engine.get(id), Ok(None));

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::Method;
 use cellsync::{Engine, ErrorKind, MAX_TABLET_FILE_BYTES};
-use cellsync_host::{Disk, Fault, Host};
+use cellsync_host::{Disk, Fault, Host, MemoryDisk};
 use futures::StreamExt;
 use tokio::time::sleep;
 
@@ -257,6 +257,19 @@ async fn a_file_goes_to_the_region_that_it_was_saved_in_though_its_tablet_has_mo
     );
     assert!(site.file("r", &before).await.is_some() && site.file("s", &before).await.is_none());
     assert!(site.file("s", &after).await.is_some() && site.file("r", &after).await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_of_a_folder_that_was_erased_after_a_move_goes_to_the_present_region() {
+    let (site, _) = site_with_files("share").await;
+    site.insert("s", 50..60).await;
+    let moved = site.tablet().await;
+    site.call("PUT", "devices/t", json!({"regions": ["s"]})).await;
+    moved.sync().await;
+    let erased = Tablet::on(MemoryDisk::new(7), moved.link.clone(), moved.options.clone());
+    let name = erased.engine.put_file(b"a photo").unwrap();
+    erased.sync_files().await;
+    assert!(site.file("s", &name).await.is_some() && site.file("r", &name).await.is_none());
 }
 
 #[tokio::test(start_paused = true)]

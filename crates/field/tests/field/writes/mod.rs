@@ -9,6 +9,7 @@ mod order;
 mod regions;
 mod resends;
 mod reused_ids;
+mod stale_tokens;
 
 use std::collections::BTreeSet;
 use std::path::Path;

@@ -20,7 +20,6 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 
 - [Open bugs](open-bugs.md)
 - [A blind delete is not listed if its folder never asks](open-cut-off-delete-is-unlisted.md)
-- [A moved tablet with an erased folder sends its captures to the region that it has left](open-erased-folder-writes-to-the-tokens-region.md)
 - [Open: a change that was let in can find a disk of a few megabytes full](open-forecast-is-low-on-a-tiny-disk.md)
 - [After a restore and a wipe, a lone tablet's correction is listed](open-forgotten-capture-is-listed.md)
 - [A store that hangs costs each tablet a handshake every few seconds](open-hanging-store-costs-handshakes.md)
@@ -100,6 +99,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A lone tablet was told of conflicts with itself](lone-tablet-had-conflicts.md)
 - [A tablet went on finding a held capture that was overwritten](overwritten-held-capture-stayed.md)
 - [An overwritten capture stayed hidden after a restore lost its winner](overwritten-capture-outlived-its-winner.md)
+- [A restored folder of a moved tablet listed no conflict](moved-tablets-restored-folder-checked-nothing.md)
+- [One damaged slot failed every sync of a tablet with two folders](damaged-slot-failed-a-twins-every-sync.md)
 
 ### Retried adds, and keys that are used again
 
@@ -210,6 +211,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A confirmed delete followed a moved tablet, and destroyed its correction](old-delete-ended-a-moved-correction.md)
 - [A sync could succeed without its new region](reassignment-as-a-sync-ends.md)
 - [A wipe kept a delete from following its tablet](wipe-erased-a-delete-that-had-to-follow.md)
+- [A moved tablet with an erased folder sent its captures to the region that it had left](erased-folder-wrote-to-the-tokens-region.md)
 
 ## A tablet's disk and sync
 
@@ -1003,3 +1005,4 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [The simulator allowed more than the promises do](simulator-excuses.md)
 - [Two scripts of snapshots raced with the node's cache](snapshot-scripts-raced-with-the-cache.md)
 - [Leads that were struck](struck-leads.md)
+- [A test of the manual skipped a step, and failed under load](test-skipped-a-step-of-the-manual.md)

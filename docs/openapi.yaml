@@ -707,7 +707,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/region"}]
     post:
       summary: Encodes the region again from its originals
-      description: No record changes. A large region's finer codes travel in slices. It is 409 while a node of another release runs, or while originals are lost.
+      description: No record changes. A large region's finer codes travel in slices, unless its recall can't wait for those. It is 409 while a node of another release runs, or while originals are lost.
       parameters: [{$ref: "#/components/parameters/idempotencyKey"}, {$ref: "#/components/parameters/prefer"}]
       responses:
         "200":

@@ -42,10 +42,32 @@ A node of 0.5.0 that publishes drops the field. The next check then finds the ne
 | **By the hash of the id** | Nothing changes it, and the place says what is left. A slice costs the cloud what as many upserts do. |
 
 While a pass is under way, settled codes are judged by the bits that they had. Otherwise each insert would find its whole cell too coarse, and the region would go out with no pace at all.
-A rollback keeps the codes that slices have brought, and starts the pass again if it brings records back.
+A rollback keeps the codes that slices have brought, and encodes the records that it brings back again.
 
-The pace is 4 MiB a day, so that three days and a slice take nine minutes at 200 kbps. The price is that a full region takes eight months, during which hard queries keep their old recall for what is left.
-Refining codes in place would cost a fifth of the bytes, but needs a new format.
+The pace is 4 MiB a day, so that three days and a slice take nine minutes at 200 kbps. A full region then takes eight months.
+
+## When slices are too slow
+
+At first every large region was paced, on the guess that recall would rise with the share that was done. [It doesn't](bugs/paced-codes-left-recall-low.md): the errors of a few coarse codes fill the top ten, and recall was 0.26 with 93% done.
+
+Three things are wanted: each version has a recall of 0.95, a tablet answers from whole versions, and a delete waits for no large download. Say that version V needs new codes for most of its records, which are B bytes.
+By the first, V has them. By the second, a tablet has them all before it applies a delete that follows V. So that delete waits for B bytes, which is eleven hours for 2M records. No order or pace keeps all three, and a wrong answer is worse than a wait.
+
+But bits are taken at a loss of 0.025, or 0.035, and the promise allows 0.05. A region that merely grows is caught in between, where all three hold. So the trial now measures the real codes whenever a pass is under way, and ends the pass in that very version if a kind of query that finer codes would serve loses over 0.045.
+
+| Option | Why not, or why |
+| --- | --- |
+| Pace by what tablets have fetched | The slowest tablet is away for three days and may then fetch 12 MiB, which is the calendar's pace. Leaving it behind makes its deletes wait, and the others have low recall meanwhile. |
+| At once if no tablet holds the region | It mends only a region that nobody uses yet. The measure covers that case too. |
+| The records that matter first | Along weak directions or behind hidden hits, all do. It works for a rare hard kind, which no trial sees, so an operator's request replaces those codes in its first version. |
+| A search that marks coarse codes down | True hits among them are then lost, so recall is about the share that is done. Tablets of 0.5.0 would not do it. |
+| Slices with no pause | They need no room for a second copy, but a sync that ends among them has low recall, and deletes wait as long. |
+| Deletes ahead of every long download | It gives up whole versions in plain use, where a tablet [without room](bugs/growth-stopped-deletes.md) has no other way. |
+| Refining codes in place | It costs a fifth of the bytes, but needs a new format. |
+| **Slices only while recall holds** | It adds one comparison to the trial, and removes the passes that a rollback began again. |
+
+None of the losing options was built. One shortfall keeps its pace: the one that the first trial after an upgrade finds. It is as old as the codes, and many regions of 0.4.0 have it, so a whole fleet would download them within weeks and unasked.
+The status gives that recall and names `--recode`, with which the operator chooses the day. A doubling sends it at once, as in 0.5.0.
 
 ## What it costs
 

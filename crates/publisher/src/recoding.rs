@@ -14,7 +14,7 @@ const DAY_MS: u64 = 24 * 3_600_000;
 const OFFLINE_DAYS: u64 = 3;
 
 /// A pass over a region's records, which gives each a new code if that is clearly finer.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recoding {
     /// The records whose keys are lower have had their turn.
     pub next: u64,
@@ -22,6 +22,11 @@ pub struct Recoding {
     pub extra_bits: u8,
     /// Whether an operator has asked for it.
     pub is_asked: bool,
+    /// Whether it mends what an earlier release left. It then keeps its pace whatever hard queries lose,
+    /// until an operator asks or the region doubles, lest an upgrade make a fleet download its regions.
+    pub is_inherited: bool,
+    /// The recall that the hardest kind of query lost at the last trial.
+    pub loss: Option<f32>,
 }
 
 /// One version's share of a [`Recoding`].
@@ -42,6 +47,10 @@ pub struct CodesLeft {
     pub days: u64,
     /// Whether an empty version would take it further now.
     pub is_due: bool,
+    /// The recall that the hardest kind of query lost at the last trial.
+    pub loss: Option<f32>,
+    /// Whether that is too much, and an operator could have the rest sent at once.
+    pub awaits_operator: bool,
 }
 
 /// The bytes that finer codes may cost each tablet. By default, three days' worth and a slice take nine minutes
@@ -75,6 +84,11 @@ impl CodeQuality {
         (self.extra_bits, self.recoding) = (self.wanted_bits(), None);
     }
 
+    /// Has the region tried in its next version.
+    pub fn make_trial_due(&mut self) {
+        self.measured_at = 0;
+    }
+
     /// A clock that was far ahead must not put the next slice off for good.
     pub fn is_slice_due(&self, unix_ms: u64, context: &Context) -> bool {
         let is_paid = |Slice { paid_unix_ms, .. }| {
@@ -96,15 +110,17 @@ impl Publication {
                     "has lost originals: put them back with `cellsync verify --repair-from`";
                 return Err(Error::Conflict(format!("{} {advice}", self.name)));
             }
-            if parent.manifest.count == 0 || parent.codes.recoding.is_some_and(|it| it.is_asked) {
+            if parent.manifest.count == 0 {
                 return Ok(());
             }
             let _turn = self.shared.context.jobs.small_publishes.acquire().await;
             let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
             let codes = &mut draft.snapshot.codes;
             let extra_bits = codes.wanted_bits();
-            codes.recoding = Some(Recoding { next: 0, extra_bits, is_asked: true });
-            (codes.measured_at, codes.tried_with) = (0, Some(0));
+            let fresh = Recoding { extra_bits, is_asked: true, ..Recoding::default() };
+            codes.recoding = codes.recoding.filter(|it| it.is_asked).or(Some(fresh));
+            (codes.asked_at, codes.tried_with) = (Some(parent.manifest.version), Some(0));
+            codes.make_trial_due();
             if self.commit(&parent, draft).await?.is_some() {
                 return Ok(());
             }
@@ -112,16 +128,24 @@ impl Publication {
         Err(self.chain.contended())
     }
 
+    /// The version after which an operator last asked for that.
+    pub async fn recoding_asked_at(&self) -> Result<Option<u64>> {
+        Ok(self.refresh().await?.codes.asked_at)
+    }
+
     pub(super) fn codes_left(&self, snapshot: &Snapshot) -> Option<CodesLeft> {
         let (codes, context) = (&snapshot.codes, &self.shared.context);
+        let Recoding { next, loss, is_inherited, .. } = codes.recoding?;
         // Keys are hashes, so they are spread evenly.
-        let share = 1.0 - codes.recoding?.next as f64 / u64::MAX as f64;
+        let share = 1.0 - next as f64 / u64::MAX as f64;
         let bytes = (share * snapshot.record_bytes as f64) as u64;
         Some(CodesLeft {
             records: (share * snapshot.manifest.count as f64).ceil() as u64,
             bytes,
             days: Pace::of(&self.shared.tuning).ms_for(bytes).div_ceil(DAY_MS),
             is_due: codes.is_slice_due(context.steady_unix_ms(), context),
+            loss,
+            awaits_operator: is_inherited && loss > Some(self.shared.tuning.most_paced_loss),
         })
     }
 }

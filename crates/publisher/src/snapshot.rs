@@ -100,6 +100,12 @@ pub struct CodeQuality {
     /// The version that ended the last [`Recoding`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recoded_at: Option<u64>,
+    /// The version after which an operator last asked for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_at: Option<u64>,
+    /// Whether it has had a trial since an earlier release last published it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_tried: bool,
 }
 
 impl Snapshot {

@@ -4,14 +4,15 @@ again. That undid whatever tablets had written since the export.
 The operator does as the manual says now, while a tablet deletes one capture and corrects another.
 Half of its writes are confirmed just before the command, and half are sent only after it.
 
-Right: the deletes and the corrections hold, and none is overruled.
+Right: the deletes and the corrections hold, none is overruled, and the recall is mended.
 """
 
 import json
 from pathlib import Path
 
-from boots import add, delete, found
-from bucket import staged, vectors
+from boots import PHOTO, add, delete
+from bucket import staged
+from coarse_codes import Upgraded
 
 
 def main(rig, _):
@@ -19,9 +20,8 @@ def main(rig, _):
     (remedy,) = (it for it in manual.read_text().splitlines() if "warning about codes" in it)
     assert "`cellsync region R --recode`" in remedy, remedy
     assert "import" not in remedy, remedy
-    node = rig.node()
-    node.upsert("r", ["a"], vectors(1))
-    tablet = rig.tablet("t", node.url)
+    region = Upgraded(rig, 32)
+    node, tablet = region.node, region.tablet
     for when in ("sent", "unsent"):
         add(tablet, f"gone-{when}", "deleted"), add(tablet, when, "first")
     tablet.sync(60)
@@ -35,9 +35,12 @@ def main(rig, _):
     assert recoding["version"] > before, recoding
     assert recoding["records_left"] == 0, recoding
     status = tablet.sync(60)
-    print(f"the tablet finds {found(tablet)}, with {status['overruled_writes']} overruled writes")
+    hits = tablet.search(PHOTO, k=100, filter={"$not": {"kind": "part"}})["hits"]
+    found = {hit["id"]: hit["payload"] for hit in hits}
+    print(f"the tablet finds {found}, with {status['overruled_writes']} overruled writes")
     right = {"t/sent": "correction", "t/unsent": "correction"}
-    return found(tablet) != right or status["overruled_writes"] > 0
+    is_mended = region.measure("recoded", filter={"kind": "part"}) >= 0.95
+    return found != right or status["overruled_writes"] > 0 or not is_mended
 
 
 staged(main)

@@ -27,6 +27,34 @@ impl Cloud {
         self.change(control, region, None, ticket, Batch::of_deletes([])).await
     }
 
+    /// Asks again for a recoding of `region` that only the `lost` store has. The request is in no log.
+    pub(super) async fn carry_recoding(
+        &self,
+        control: &Control,
+        (lost, theirs): (&Cloud, &Control),
+        region: &str,
+    ) -> Result<()> {
+        if theirs.collection().is_none() {
+            return Ok(());
+        }
+        let (own, lost) = (self.served(control, region)?, lost.served(theirs, region)?);
+        let carry = async {
+            let asked_at = lost.publication.recoding_asked_at().await?;
+            if asked_at.is_some() && asked_at > own.publication.recoding_asked_at().await? {
+                own.publication.ask_for_recoding().await?;
+            }
+            Ok(())
+        };
+        match carry.await {
+            // No record is at stake, so the restore goes on.
+            Err(error @ (Error::Damaged(_) | Error::Gone(_) | Error::Conflict(_))) => {
+                tracing::warn!(region, %error, "couldn't carry over a request for finer codes");
+                Ok(())
+            }
+            outcome => outcome,
+        }
+    }
+
     /// What is left once `version` is published.
     pub async fn recoding(
         &self,

@@ -89,7 +89,7 @@ impl Draft<'_> {
         budget.fresh_bits += fresh_bits;
         let (blobs, router) = (self.blobs.clone(), self.router().await?);
         let mut batches = self.batches(arrivals.spill.finish().await?).into_iter();
-        let mut load_next = || load(&blobs, batches.next());
+        let mut load_next = || load(&blobs, batches.next(), arrivals.are_doubted);
         let (mut encoded, mut next) = (Vec::new(), load_next().await?);
         while let Some(Loaded { fresh, cells, is_cut }) = next {
             let groups = self.groups(&router, cells, fresh).await?;
@@ -309,7 +309,7 @@ fn most_settled(tuning: &PublishTuning, width: usize) -> usize {
     swollen.max(2 * tuning.batch_bytes / (width * size_of::<f32>()))
 }
 
-async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
+async fn load(blobs: &Blobs, batch: Option<Batch>, is_doubted: bool) -> Result<Option<Loaded>> {
     let Some(Batch { chunks, cells, is_cut }) = batch else { return Ok(None) };
     let chunks = Chunk::load(blobs, chunks).await?;
     let parse = move || {
@@ -324,7 +324,7 @@ async fn load(blobs: &Blobs, batch: Option<Batch>) -> Result<Option<Loaded>> {
                     serial,
                     original,
                     old: None,
-                    is_doubted: false,
+                    is_doubted,
                 });
             }
         }

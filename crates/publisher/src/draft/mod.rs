@@ -35,6 +35,7 @@ use cellsync_store::Result;
 use self::ground_truth::GroundTruth;
 pub use self::losses::Losses;
 use self::pack::PackDraft;
+use self::trial::HardQueries;
 use super::metadata::{RegionMetadata, malformed};
 use super::receipts::NewReceipts;
 use super::snapshot::{CatalogEntry, CodeQuality, Coded, IdHash, Link, Snapshot, Trees};
@@ -67,6 +68,8 @@ pub struct Draft<'a> {
     pack: PackDraft,
     /// What an import has found out for the recall check on its way.
     truth: Option<GroundTruth>,
+    /// The queries of its trial, if it has had one.
+    hard_queries: HardQueries,
     /// If it has raised the region's bits, the serial number from which codes have those.
     coarse_before: Option<u64>,
     /// About what the codes that it has replaced cost each tablet.
@@ -127,6 +130,7 @@ impl<'a> Draft<'a> {
             receipts_v1: Default::default(),
             pack: PackDraft::new(blobs.tuning.pack_bytes),
             truth: None,
+            hard_queries: Arc::default(),
             coarse_before: None,
             recoded_bytes: 0,
             is_skipped: false,

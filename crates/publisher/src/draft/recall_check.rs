@@ -58,12 +58,30 @@ impl Draft<'_> {
         let truth = self.truth.take().expect("it was made above");
         loop {
             Box::pin(self.recode_at_once(first_new)).await?;
-            let extra_bits = self.measure(&truth).await?;
-            if extra_bits == self.snapshot.codes.wanted_bits() {
+            if self.snapshot.codes.recoding.is_some() {
+                if !Box::pin(self.is_too_coarse_to_wait(&truth)).await? {
+                    return Box::pin(self.recode_hard_records(first_new)).await;
+                }
+                tracing::warn!(region = self.region.name, "recall needs all finer codes at once");
+                Box::pin(self.recode_rest(first_new)).await?;
+            }
+            let extra_bits = self.measure(&truth, self.shared.tuning.most_code_loss).await?;
+            if extra_bits == self.snapshot.codes.extra_bits {
                 return Ok(());
             }
             self.raise_bits(extra_bits, end);
         }
+    }
+
+    /// Whether the codes that await their slices lose more recall than the promise leaves them.
+    async fn is_too_coarse_to_wait(&mut self, truth: &GroundTruth) -> Result<bool> {
+        let extra_bits = self.measure(truth, self.shared.tuning.most_paced_loss).await?;
+        let (hard, codes) = (self.measure_hard_queries().await?, &mut self.snapshot.codes);
+        let (Some((loss, is_too_much)), Some(recoding)) = (hard, &mut codes.recoding) else {
+            return Ok(extra_bits > codes.extra_bits);
+        };
+        recoding.loss = Some(loss);
+        Ok((is_too_much && !recoding.is_inherited) || extra_bits > codes.extra_bits)
     }
 
     /// A ground truth of the whole region, which has seen the originals below `serial` so far.
@@ -72,8 +90,9 @@ impl Draft<'_> {
         GroundTruth::new(self.shared, &self.blobs, &self.snapshot.trees.originals, serial).await
     }
 
-    /// Notes the loss of the region's codes, and returns the extra bits that are seen to mend it.
-    async fn measure(&mut self, truth: &GroundTruth) -> Result<u8> {
+    /// Notes the loss of the region's codes, and returns the extra bits that are seen to mend the kinds
+    /// of query that lose more than is `tolerated`.
+    async fn measure(&mut self, truth: &GroundTruth, tolerated: f32) -> Result<u8> {
         self.flush().await?;
         let serials = truth.serials();
         let originals = self.snapshot.trees.originals.get_many(&self.blobs, &serials).await?;
@@ -81,11 +100,10 @@ impl Draft<'_> {
         let losses = self.losses_of(truth.queries.clone(), originals.clone(), coded).await?;
         self.snapshot.codes.loss = Some(losses.iter().copied().fold(0.0, f32::max));
 
-        let (budget, most_loss) = (self.budget(0), self.shared.tuning.most_code_loss);
-        let failed = truth.queries.iter().zip(losses).filter(|&(_, loss)| loss > most_loss);
+        let (budget, most_loss) = (self.settled_budget(), self.shared.tuning.most_code_loss);
+        let failed = truth.queries.iter().zip(losses).filter(|&(_, loss)| loss > tolerated);
         let failed = Vec::from_iter(failed.map(|(kind, _)| kind.clone()));
-        // Codes that are being replaced say nothing of their successors.
-        if failed.is_empty() || self.snapshot.codes.recoding.is_some() {
+        if failed.is_empty() {
             return Ok(budget.extra_bits);
         }
         let space = self.shared.space.clone();

@@ -1,7 +1,7 @@
 //! Giving records that tablets already hold finer codes, without holding up their deletes.
 //!
-//! New codes travel in packs like any other change. A small region gets them at once. A large one gets them
-//! in *slices*, each in an empty version that the region's writer logs once the last slice is paid for.
+//! A small region gets them at once, and so does one whose recall is too low without them. Any other gets
+//! them in *slices*, each in an empty version that the region's writer logs once the last slice is paid for.
 //! Slices follow the catalog, whose order no epoch, patch or rollback changes.
 
 use std::collections::BTreeMap;
@@ -29,14 +29,20 @@ impl Draft<'_> {
         Budget { awaited_bits: codes.wanted_bits() - codes.extra_bits, ..budget }
     }
 
+    /// What the codes got that have yet to be replaced.
+    pub(super) fn settled_budget(&self) -> Budget {
+        let (codes, records) = (&self.snapshot.codes, self.metadata.count());
+        Budget::of_region(self.shared.space.dim(), records, codes.extra_bits)
+    }
+
     /// Gives fresh codes so many `extra_bits` from now on, if that is more. The records below the serial
     /// number `coded` have their codes already, and are to get new ones.
     pub(super) fn raise_bits(&mut self, extra_bits: u8, coded: u64) {
         let codes = &mut self.snapshot.codes;
         if extra_bits > codes.wanted_bits() {
             tracing::info!(region = self.region.name, extra_bits, "a region needs finer codes");
-            let is_asked = codes.recoding.is_some_and(|it| it.is_asked);
-            codes.recoding = Some(Recoding { next: 0, extra_bits, is_asked });
+            let earlier = codes.recoding.unwrap_or_default();
+            codes.recoding = Some(Recoding { next: 0, extra_bits, ..earlier });
             self.coarse_before = Some(coded);
         }
     }
@@ -44,7 +50,8 @@ impl Draft<'_> {
     /// Replaces the codes that need no pacing: all of a small region's, and otherwise those that no tablet
     /// has yet, from the serial number `first_new` on.
     pub(super) async fn recode_at_once(&mut self, first_new: u64) -> Result<()> {
-        let Some(Recoding { next: 0, extra_bits, is_asked }) = self.snapshot.codes.recoding else {
+        let Some(Recoding { next: 0, extra_bits, is_asked, .. }) = self.snapshot.codes.recoding
+        else {
             return Ok(());
         };
         let (count, end) = (self.metadata.count(), self.snapshot.next_serial);
@@ -54,11 +61,38 @@ impl Draft<'_> {
         let held = count.saturating_sub(end - first_new);
         let coarse_before = self.coarse_before.take();
         if held * each <= Pace::of(&self.shared.tuning).at_once_bytes {
-            self.snapshot.codes.end_recoding(self.version);
-            self.recode_serials(0..coarse_before.unwrap_or(end)).await
+            self.recode_rest(coarse_before.unwrap_or(end)).await
         } else {
-            self.recode_serials(first_new..coarse_before.unwrap_or(first_new)).await
+            let unheld = first_new..coarse_before.unwrap_or(first_new);
+            self.recode_serials(unheld, self.no_arrivals()).await
         }
+    }
+
+    /// Ends a recoding in this version. The records from the serial number `end` on have their finer codes.
+    pub(super) async fn recode_rest(&mut self, end: u64) -> Result<()> {
+        self.snapshot.codes.end_recoding(self.version);
+        self.recode_serials(0..end, self.no_arrivals()).await
+    }
+
+    /// In the first version of a recoding that an operator has asked for, replaces the codes of the hard
+    /// records below the serial number `end`. No trial shows what a rare kind loses while it waits.
+    pub(super) async fn recode_hard_records(&mut self, end: u64) -> Result<()> {
+        let codes = &self.snapshot.codes;
+        if codes.recoding.is_none() || codes.asked_at != Some(self.snapshot.manifest.version) {
+            return Ok(());
+        }
+        self.recode_serials(0..end, Arrivals { are_doubted: true, ..self.no_arrivals() }).await
+    }
+
+    /// Encodes the records with these rising `serials` again.
+    pub(super) async fn recode_each(&mut self, serials: &[u128]) -> Result<()> {
+        self.flush().await?;
+        let (originals, mut arrivals) = (&self.snapshot.trees.originals, self.no_arrivals());
+        for serials in originals.batches(&self.blobs, serials).await? {
+            let originals = originals.get_many(&self.blobs, serials).await?;
+            arrivals = self.add_in_place(arrivals, originals).await?;
+        }
+        self.encode(arrivals).await
     }
 
     /// Replaces the next slice of codes, if one is due.
@@ -112,9 +146,7 @@ impl Draft<'_> {
             }
         }
         serials.sort_unstable();
-        let originals = trees.originals.get_many(&self.blobs, &serials).await?;
-        let arrivals = self.add_in_place(self.no_arrivals(), originals).await?;
-        self.encode(arrivals).await?;
+        self.recode_each(&serials).await?;
         match next {
             Some(next) => self.snapshot.codes.recoding = Some(Recoding { next, ..recoding }),
             None => self.snapshot.codes.end_recoding(self.version),
@@ -122,8 +154,8 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Encodes the records with these serial numbers again.
-    async fn recode_serials(&mut self, serials: Range<u64>) -> Result<()> {
+    /// Encodes the records with these serial numbers again, as empty `arrivals` say.
+    async fn recode_serials(&mut self, serials: Range<u64>, mut arrivals: Arrivals) -> Result<()> {
         if serials.is_empty() {
             return Ok(());
         }
@@ -131,7 +163,6 @@ impl Draft<'_> {
         let (originals, bytes) =
             (&self.snapshot.trees.originals, self.shared.tuning.batch_bytes / 2);
         let mut scan = originals.scan(serials.start.into(), bytes).before(serials.end.into());
-        let mut arrivals = self.no_arrivals();
         while let Some(originals) = scan.next(&self.blobs).await? {
             arrivals = self.add_in_place(arrivals, originals).await?;
         }

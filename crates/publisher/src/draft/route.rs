@@ -17,6 +17,8 @@ use crate::storage::{Entry, Spill, Tree, decode};
 pub struct Arrivals {
     pub spill: Spill,
     pub count: u64,
+    /// Whether those that have a code keep it unless they prove hard.
+    pub are_doubted: bool,
 }
 
 /// Encoded originals by serial number, each with its cell and id.
@@ -69,7 +71,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn no_arrivals(&self) -> Arrivals {
-        Arrivals { spill: self.new_spill(), count: 0 }
+        Arrivals { spill: self.new_spill(), count: 0, are_doubted: false }
     }
 }
 
@@ -82,7 +84,7 @@ impl Arrivals {
             }
             spill
         };
-        Ok(Arrivals { spill: shared.offload(push).await.flush_if_large().await?, count })
+        Ok(Arrivals { spill: shared.offload(push).await.flush_if_large().await?, count, ..self })
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::scenarios::{small, started};
 use super::*;
 use crate::CodesLeft;
+use crate::draft::Draft;
 
 /// Two directions are weak, and neither is a dimension.
 fn with_weak_directions(world: &mut World, count: u32) -> Vec<RawRecord> {
@@ -78,6 +79,17 @@ const PACE: u64 = 20_000;
 
 /// A tablet that holds 4,000 records, whose region has just found out that they need finer codes.
 async fn needing_finer_codes() -> (World, Publisher, Tablet) {
+    let (mut world, tablet, later) = with_coarse_codes().await;
+    world.tuning.most_paced_loss = 1.0;
+    let node = world.node();
+    world.log(later);
+    world.publish(&node).await;
+    assert!(codes_left(&node).await.is_some());
+    (world, node, tablet)
+}
+
+/// The same just before, and the upserts that will bring its trial about.
+async fn with_coarse_codes() -> (World, Tablet, Vec<Change>) {
     let tuning =
         PublishTuning { step_bytes: PACE, cell_records: 250, group_records: 500, ..small() };
     let mut world = World::new(1, PublishTuning { most_code_loss: 1.0, ..tuning.clone() });
@@ -88,11 +100,7 @@ async fn needing_finer_codes() -> (World, Publisher, Tablet) {
     tablet.sync(&world, &lenient).await;
 
     world.tuning = tuning;
-    let node = world.node();
-    world.log(later.into_iter().map(Change::Upsert));
-    world.publish(&node).await;
-    assert!(codes_left(&node).await.is_some());
-    (world, node, tablet)
+    (world, tablet, later.into_iter().map(Change::Upsert).collect())
 }
 
 async fn codes_left(node: &Publisher) -> Option<CodesLeft> {
@@ -152,11 +160,110 @@ async fn a_large_regions_finer_codes_keep_their_pace_through_epochs_and_patches_
     assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
 }
 
+/// The errors of the first 4,000 codes, once the tablet is in step.
+async fn errors(tablet: &mut Tablet, world: &World, node: &Publisher) -> Vec<f32> {
+    world.publish(node).await;
+    tablet.sync(world, node).await;
+    (0..4000).map(|id| error_of(tablet, id)).collect()
+}
+
+fn count_finer(now: &[f32], before: &[f32]) -> usize {
+    now.iter().zip(before).filter(|&(now, before)| *now < 0.7 * before).count()
+}
+
+async fn ask_for_recoding(world: &World, node: &Publisher) {
+    node.region(REGION).ask_for_recoding().await.unwrap();
+    world.log([]);
+    world.publish(node).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_region_whose_recall_is_too_low_gets_its_finer_codes_in_that_version() {
+    for is_import in [true, false] {
+        let (mut world, mut tablet, later) = with_coarse_codes().await;
+        let node = world.node();
+        let coarse = errors(&mut tablet, &world, &node).await;
+        if is_import {
+            let records = with_weak_directions(&mut world, 4300).split_off(4000);
+            world.import(&node, records).await;
+        } else {
+            world.log(later);
+        }
+        let finer = count_finer(&errors(&mut tablet, &world, &node).await, &coarse);
+        assert!(finer > 3950 && codes_left(&node).await.is_none(), "{finer}");
+        assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slices_give_way_to_one_version_once_a_later_trial_finds_recall_too_low() {
+    let (mut world, node, _) = needing_finer_codes().await;
+    pass(&world, &node, DAY).await;
+    let left = codes_left(&node).await.unwrap();
+    assert!(left.loss > Some(small().most_paced_loss) && left.records < 4300, "{left:?}");
+    world.tuning.most_paced_loss = small().most_paced_loss;
+    let (node, more) = (world.node(), with_weak_directions(&mut world, 4600).split_off(4300));
+    world.log(more.into_iter().map(Change::Upsert));
+    world.publish(&node).await;
+    assert!(codes_left(&node).await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn coarse_codes_of_an_earlier_release_keep_their_pace_until_an_operator_asks() {
+    let (mut world, mut tablet, later) = with_coarse_codes().await;
+    let node = world.node();
+    let region = node.region(REGION);
+    let parent = region.refresh().await.unwrap();
+    let mut draft = Draft::new(&region, &parent, parent.manifest.version).await.unwrap();
+    draft.snapshot.codes.is_tried = false;
+    region.commit(&parent, draft).await.unwrap().unwrap();
+
+    let coarse = errors(&mut tablet, &world, &node).await;
+    world.log(later);
+    assert!(count_finer(&errors(&mut tablet, &world, &node).await, &coarse) < 100);
+    assert!(codes_left(&node).await.unwrap().awaits_operator);
+    ask_for_recoding(&world, &node).await;
+    assert!(count_finer(&errors(&mut tablet, &world, &node).await, &coarse) > 3950);
+    assert!(codes_left(&node).await.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_past_finer_codes_leaves_none_too_coarse_even_of_the_records_that_return() {
+    for is_asked in [true, false] {
+        let (mut world, mut tablet, later) = with_coarse_codes().await;
+        let (node, good) = (world.node(), world.head());
+        let coarse = errors(&mut tablet, &world, &node).await;
+        world.log((0..200).map(|id| Change::Delete(id.to_string())));
+        world.publish(&node).await;
+        match is_asked {
+            true => ask_for_recoding(&world, &node).await,
+            false => world.log(later),
+        }
+        world.publish(&node).await;
+        tablet.sync(&world, &node).await;
+        let whole = node.region(REGION).refresh().await.unwrap().record_bytes as usize;
+
+        world.log([Change::Rollback(Undo::to(good))]);
+        tablet.downloaded = 0;
+        let finer = count_finer(&errors(&mut tablet, &world, &node).await, &coarse);
+        assert!(finer > 3950 && codes_left(&node).await.is_none(), "{is_asked}: {finer}");
+        assert!(!is_asked || tablet.downloaded < whole / 4, "{} of {whole}", tablet.downloaded);
+        assert_eq!(node.region(REGION).verify().await.unwrap(), [""; 0]);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rollback_of_the_write_that_called_for_finer_codes_ends_them_and_resends_none() {
-    let (world, node, mut tablet) = needing_finer_codes().await;
-    let good = tablet.poll().holds.unwrap().version;
+    let tuning = PublishTuning { step_bytes: PACE, most_paced_loss: 1.0, ..small() };
+    let (mut world, node, mut tablet) = started(tuning, 4000).await;
+    let (good, bad) = (world.head(), world.records(4000..4300));
+    let usual = std::mem::replace(&mut world.tuning.most_code_loss, 0.0);
+    let strict = world.node();
+    world.tuning.most_code_loss = usual;
+    world.log(bad.into_iter().map(Change::Upsert));
+    world.publish(&strict).await;
     pass(&world, &node, DAY).await;
+    assert!(codes_left(&node).await.is_some());
     tablet.sync(&world, &node).await;
     world.log([Change::Rollback(Undo::to(good))]);
     world.publish(&node).await;
@@ -172,11 +279,6 @@ async fn records_that_a_rollback_brings_back_get_the_finer_codes_that_they_misse
     pass(&world, &node, 3 * DAY).await;
     world.log([Change::Rollback(Undo::to(good))]);
     world.publish(&node).await;
-    while codes_left(&node).await.is_some() {
-        tokio::time::sleep(DAY).await;
-        world.log([]);
-        world.publish(&node).await;
-    }
     tablet.sync(&world, &node).await;
     assert!((0..50).all(|id| error_of(&tablet, id) < 0.7 * coarse[id as usize]));
 }
@@ -193,9 +295,7 @@ async fn a_recoding_that_is_asked_for_tries_the_region_and_sends_only_finer_code
     world.tuning = small();
     let node = world.node();
     let mut recode = async || {
-        node.region(REGION).ask_for_recoding().await.unwrap();
-        world.log([]);
-        world.publish(&node).await;
+        ask_for_recoding(&world, &node).await;
         assert!(codes_left(&node).await.is_none());
         tablet.downloaded = 0;
         tablet.sync(&world, &node).await;

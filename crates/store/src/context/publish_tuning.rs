@@ -35,6 +35,8 @@ pub struct PublishTuning {
     pub group_records: usize,
     /// The recall that a region may lose to its codes before they are all made finer.
     pub most_code_loss: f32,
+    /// The recall that it may lose while those travel in slices. Past that they go in one version.
+    pub most_paced_loss: f32,
     /// A publish that gets no further for so long is started again.
     pub stuck_after: Duration,
     /// For how long after it was superseded a version can be rolled back to.
@@ -66,6 +68,7 @@ impl Default for PublishTuning {
             fewest_to_train: 100,
             group_records: 500,
             most_code_loss: 0.025,
+            most_paced_loss: 0.045,
             stuck_after: Duration::from_secs(60),
             rollback_window: 7 * DAY,
             version_retention: 8 * DAY,

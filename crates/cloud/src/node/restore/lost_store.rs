@@ -211,10 +211,8 @@ impl Cloud {
         for (name, &version) in versions.iter().filter(|_| control.collection().is_some()) {
             jobs.push((name.clone(), async move {
                 let mut report = Report::new(accepts_loss);
-                Ok((
-                    self.check_rollbacks_were_made(control, name, version, &mut report).await?,
-                    report,
-                ))
+                self.check_rollbacks_were_made(control, name, version, &mut report).await?;
+                Ok((self.carry_recoding(control, (lost.cloud, theirs), name).await?, report))
             }));
         }
         report.absorb(self.side_by_side(control, jobs).await?);

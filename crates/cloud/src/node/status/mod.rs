@@ -139,7 +139,7 @@ fn old_codes_warning(progress: &BTreeMap<String, Progress>) -> Option<String> {
         format!(
             "These regions have codes from 0.4.0 or earlier, so recall may be low for hard queries, \
              such as behind a filter that hides the best hits: {}. Run `cellsync region NAME \
-             --recode` for each. Its tablets then download the codes that get finer, a few at a time.",
+             --recode` for each. Its tablets then download the codes that get finer.",
             names.join(", ")
         )
     })
@@ -147,11 +147,18 @@ fn old_codes_warning(progress: &BTreeMap<String, Progress>) -> Option<String> {
 
 /// The warning for a region whose finer codes are on their way.
 fn finer_codes_warning((region, progress): (&String, &Progress)) -> Option<String> {
-    let cellsync_publisher::CodesLeft { records, bytes, days, .. } = progress.codes_left?;
+    let cellsync_publisher::CodesLeft { records, bytes, days, loss, awaits_operator, .. } =
+        progress.codes_left?;
+    let recall = loss.map_or(String::new(), |loss| {
+        format!(" At its last trial, its hardest queries had a recall of {:.2}.", 1.0 - loss)
+    });
+    let remedy = match awaits_operator {
+        true => format!(" Run `cellsync region {region} --recode` to send the rest at once."),
+        false => String::new(),
+    };
     Some(format!(
         "The region {region} is getting finer codes, and about {records} records are left. If all \
-         need them, that is about {} MB for each tablet, over {days} days. Until then recall may \
-         be low for hard queries.",
+         need them, that is about {} MB for each tablet, over {days} days.{recall}{remedy}",
         bytes.div_ceil(1_000_000)
     ))
 }

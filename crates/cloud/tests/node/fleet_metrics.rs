@@ -25,14 +25,15 @@ async fn one_node_reports_the_tablets_that_are_behind_failing_or_short_of_space(
     let sound = Health { free_bytes: 1 << 30, ..Health::default() };
     for (name, health) in [
         ("behind", Health { pending: 7000, ..sound.clone() }),
-        ("also-behind", Health { pending_files: Some(5), ..sound.clone() }),
+        ("also-behind", Health { pending: 5, ..sound.clone() }),
+        ("behind-with-files", Health { pending_files: Some(5), ..sound.clone() }),
         ("failing", Health { last_error: Some("a bad sector".into()), ..sound.clone() }),
         ("full", Health { free_bytes: 1, ..sound }),
     ] {
         let tablet = Tablet::enroll(&nodes[0], name, "north").await;
         tablet.poll(&nodes[1], &Poll { health, ..Poll::default() }).await.unwrap();
     }
-    for (condition, count) in [("behind", 2), ("failing", 1), ("short_of_space", 1), ("in_step", 0)]
+    for (condition, count) in [("behind", 3), ("failing", 1), ("short_of_space", 1), ("in_step", 0)]
     {
         assert_eq!(scraped(&nodes, &format!("tablets{{condition={condition:?}}}")).await, [count]);
     }

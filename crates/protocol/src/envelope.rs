@@ -49,6 +49,7 @@ pub enum Kind {
     Proof = 29,
     Doubts = 30,
     DoubtsReply = 31,
+    DeletesPage = 32,
 }
 
 impl Kind {

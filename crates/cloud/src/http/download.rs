@@ -184,6 +184,7 @@ async fn read(
             | Resource::Sketch { .. }
             | Resource::Cells { .. }
             | Resource::Keyed { .. }
+            | Resource::Deletes { .. }
     ) && !download_cache.budget.has_room_for(&access.device, region)
     {
         return Err(full());

@@ -281,7 +281,10 @@ impl Tablet {
             *acknowledged = version.unwrap_or(*acknowledged);
             let whole_version = version.filter(|_| *complete);
             let keeper = keeps_writes.then_some(&**name);
-            let doubtful = model.saw_doubtful(keeper, whole_version, seen)?;
+            let mut doubtful = model.saw_doubtful(keeper, whole_version, seen)?;
+            if let Some(version) = whole_version.filter(|_| self.has_been_full) {
+                doubtful.extend(model.deleted_after(version, seen));
+            }
             let own_index = Path::new(INDEX_FOLDER).join(region).join("own");
             let lacks_index =
                 has_read_error || self.damaged_indexes.iter().any(|it| own_index.starts_with(it));

@@ -2,7 +2,7 @@
 backup, and runs `cellsync region r --recode`, which mends the recall. The backup is then restored,
 with the lost store at hand.
 
-The request was in no log, so the restore brought the coarse codes back, and the status said nothing.
+The request was in no log, so the restore silently brought the coarse codes back.
 
 Right: recall@10 stays at least 0.95. With CONTROL=1 the backup comes after the recoding.
 """

@@ -10,9 +10,15 @@ Right: the deletes and the corrections hold, none is overruled, and the recall i
 import json
 from pathlib import Path
 
-from boots import PHOTO, add, delete
-from bucket import staged
+from boots import delete
+from bucket import staged, vectors
 from coarse_codes import Upgraded
+
+PHOTO = vectors(1, 64)[0]
+
+
+def add(tablet, key, note):
+    tablet.call("POST", "/v1/add", {"records": [{"key": key, "vector": PHOTO, "payload": note}]})
 
 
 def main(rig, _):
@@ -20,7 +26,7 @@ def main(rig, _):
     (remedy,) = (it for it in manual.read_text().splitlines() if "warning about codes" in it)
     assert "`cellsync region R --recode`" in remedy, remedy
     assert "import" not in remedy, remedy
-    region = Upgraded(rig, 32)
+    region = Upgraded(rig)
     node, tablet = region.node, region.tablet
     for when in ("sent", "unsent"):
         add(tablet, f"gone-{when}", "deleted"), add(tablet, when, "first")

@@ -13,7 +13,7 @@ from steps import move_to
 class Upgraded:
     """A node of this release on that region's store, and a tablet that has the region."""
 
-    def __init__(self, rig, dim, records=3000):
+    def __init__(self, rig, dim=64, records=3000):
         random, self.rig, self.store = np.random.default_rng(1), rig, rig.dir / "live"
         turn = np.linalg.qr(random.normal(size=(dim, dim)))[0]
         strength = np.where(np.arange(dim) < 10, 1 / 300, 1)
@@ -41,7 +41,7 @@ class Upgraded:
 
 def is_recoding_undone(rig, by_restore):
     """Whether recall is low again once the office has undone a patch that a `--recode` followed."""
-    region, copy = Upgraded(rig, 64), rig.dir / "copy"
+    region, copy = Upgraded(rig), rig.dir / "copy"
     node = region.node
 
     def recode():

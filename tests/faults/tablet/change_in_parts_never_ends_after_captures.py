@@ -9,6 +9,7 @@ Right: the tablet has a whole version, old or new. With CONTROL=1 it makes no ca
 
 import shutil
 import subprocess
+from functools import partial
 
 import numpy as np
 from bucket import staged, vectors
@@ -35,13 +36,15 @@ def main(rig, _):
         rig.cli("import", "--region", "r", rig.dir / "new.npy", "--overwrite")
         assert status_of(lambda: tablet.call("POST", "/v1/sync", {"max_bytes": whole // 4})) != 200
         own = [] if CONTROL else np.split(vectors(CAPTURES, DIM, seed=5), CAPTURES // 50)
-        saved = sum(len(tablet.add(some)) for some in own)
+        # They fill the disk to its last few pages, so upkeep's timing decides about the last calls.
+        saved = sum(len(some) for some in own if status_of(partial(tablet.add, some)) == 200)
+        assert CONTROL or saved > 0.8 * CAPTURES, saved
         tablet.settle()
         answers = [status_of(lambda: tablet.sync(60)) for _ in range(2)]
         tablet.restart()
         answers.append(status_of(lambda: tablet.sync(60)))
         count = tablet.call("POST", "/v1/count", {})["count"] - saved
-        print(f"the syncs got {answers}, and the tablet has {count} of {RECORDS} records")
+        print(f"after {saved} captures the syncs got {answers}, and left {count} of {RECORDS}")
         return count < RECORDS
     finally:
         for server in rig.servers:

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cellsync_codec::Key;
-use cellsync_protocol::{DeletesPage, Held, PageKeys, Resource, open};
+use cellsync_protocol::{DeletesPage, Digest, Held, PageKeys, Resource, open};
 
 use super::scenarios::{small, started};
 use super::*;
@@ -39,6 +39,7 @@ async fn deleted_keys_are_listed_through_merges_and_epochs_and_the_rest_once_a_v
     let foreign = Held { digest: Digest::of(b"another history"), ..since };
     assert!(matches!(page(&world, &node, foreign).await, Err(Error::Gone(_))));
     world.age(&node, 12).await;
+    let node = world.node();
     let left = keys((0..5).chain(120..1000));
     assert_eq!(page(&world, &node, since).await.unwrap(), PageKeys::Left(left));
 }

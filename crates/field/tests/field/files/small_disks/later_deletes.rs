@@ -71,10 +71,11 @@ async fn each_delete_costs_a_tablet_without_room_next_to_nothing() {
 #[tokio::test(start_paused = true)]
 async fn pages_of_deletes_reach_a_tablet_without_room_whether_or_not_its_version_is_still_kept() {
     for days in [0, 12] {
-        let (site, tablet) = outgrown(10_000, |used| used / 4).await;
+        let (mut site, tablet) = outgrown(10_000, |used| used / 4).await;
         site.write(15_000..24_000, 0, |n| n.to_string()).await;
         site.delete_all((0..10_000).step_by(2)).await;
         site.keep_up_for(days * 24 * 60 * MINUTE).await;
+        site.restart_node().await;
         tablet.sync_without_room().await;
         let tablet = tablet.restart(|_, _| {});
         assert_eq!(tablet.lacking(0..10_000), Vec::from_iter((0..10_000).step_by(2)));

@@ -30,7 +30,7 @@ It would also take an idle region's snapshots from an export or a backup that is
 
 **The last nine days.** One of three things has to give: the date of erasure, the rollback to the last version before the outage, or time. Only time is no promise. So a region whose rewrite is 12 hours overdue
 publishes what was logged before the outage, is written anew, and only then publishes anything newer. Uploads are confirmed meanwhile. The old snapshots age from when the rewrite was due, but stay six hours for their readers.
-A rewrite that fails holds nothing up. The wait is one copy of the region, and was not timed. Parts of an import that are staged between the restart and the rewrite may expire within a day.
+A rewrite that fails holds nothing up. The wait was meant to be one copy of the region, and turned out to be [one of every region](erasures-held-up-other-regions-deletes.md). Parts of an import that are staged between the restart and the rewrite may expire within a day.
 
 **Not attempted.** A backup and an earlier release's store have no mark, so the time since their last write doesn't count. Nor does a time in which every node's machine was suspended.
 

@@ -9,3 +9,5 @@
 **Test.** `a_region_is_published_while_the_store_is_slow_to_take_twelve_others`, and `tests/faults/office/throttled_regions_stop_all_others.py`.
 
 **Cost.** Up to 32 more small drafts in memory. Permits bound a node's memory, so 36 throttled regions of one node, or four under bulk loads, still hold up the rest.
+
+**Since then** the swap has gone. [A publish takes its turn by its size](../shared-queues.md), so bulk loads hold up no small one.

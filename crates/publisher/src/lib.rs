@@ -47,6 +47,7 @@ mod take_back;
 #[cfg(test)]
 mod tests;
 mod timestamps;
+mod turns;
 mod verify;
 
 use std::collections::BTreeMap;

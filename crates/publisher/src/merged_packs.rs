@@ -67,7 +67,8 @@ impl Publication {
         let is_jump = span.begins_epoch && span.count > 1;
         let turns = (MOST_TURNS * span.bytes).div_ceil(shared.tuning.step_bytes);
         let turns = if is_jump { MOST_TURNS } else { turns.clamp(1, MOST_TURNS) };
-        let _turns = shared.context.jobs.merges.acquire_many(turns as u32).await;
+        let merges = &shared.context.jobs.merges;
+        let _turns = merges.reserve(&self.name, turns > 1, turns as usize).await;
 
         let versions = vec![span.from.into()..=span.last.into()];
         let packs = snapshot.trees.packs.read(&self.blobs, versions).await?;

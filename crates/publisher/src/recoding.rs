@@ -113,7 +113,7 @@ impl Publication {
             if parent.manifest.count == 0 {
                 return Ok(());
             }
-            let _turn = self.shared.context.jobs.small_publishes.acquire().await;
+            let _turn = self.turn_to_draft(super::turns::Size::Few).await;
             let mut draft = Draft::new(self, &parent, parent.manifest.version).await?;
             let codes = &mut draft.snapshot.codes;
             let extra_bits = codes.wanted_bits();

@@ -17,6 +17,7 @@ use object_store::path::Path;
 use super::draft::{Draft, Losses};
 use super::snapshot::Snapshot;
 use super::storage::{BlobId, Damage, Extent, Unreadable, unless_damaged};
+use super::turns::Size;
 use super::{Publication, Publisher};
 
 /// How many rounds of upkeep a read that has begun its answer waits for a repair.
@@ -103,13 +104,21 @@ impl Publication {
     }
 
     /// Examines what any node has last announced as lost. This node's cache may hide that from its reads.
-    pub(super) async fn examine_announced_losses(&self, history: &dyn History) -> Result<()> {
+    /// A repair waits for a turn, so first the caller has to `give_up_turn`.
+    pub(super) async fn examine_announced_losses(
+        &self,
+        history: &dyn History,
+        give_up_turn: impl FnOnce(),
+    ) -> Result<()> {
         let note = self.shared.context.store.get_value::<Vec<_>>(&self.note_of_losses()).await;
         for Unreadable { extent, is_missing } in unless_damaged(note)?.flatten().unwrap_or_default()
         {
             self.blobs.damage.suspect(extent, is_missing);
         }
-        self.repair(history).await?;
+        if !self.blobs.damage.suspects().is_empty() {
+            give_up_turn();
+            self.repair(history).await?;
+        }
         self.blobs.damage.acknowledge(&self.blobs.damage.new_losses());
         Ok(())
     }
@@ -138,7 +147,7 @@ impl Publication {
             .collect();
         let commits = [Commit { slot: newest.slot + 1, changes, version }];
         let rehearsal = async {
-            let _turn = self.shared.context.jobs.small_publishes.acquire().await;
+            let _turn = self.turn_to_draft(Size::Batch).await;
             let mut draft = Draft::new(self, &newest, version).await?;
             draft.apply(&commits, history).await?;
             draft.finish().await.map(drop)
@@ -201,10 +210,8 @@ impl Publication {
         let BlobId::Snapshot { number, .. } = blob else { return Ok(false) };
         let (parent, made) = (self.numbered(number - 1).await?, self.numbered(number).await?);
         let commits = commits_between(history, parent.slot, made.slot).await?;
-        let jobs = &self.shared.context.jobs;
         let is_large = commits.last().is_some_and(|last| self.is_large_job(&parent, last));
-        let _turn =
-            if is_large { &jobs.large_publishes } else { &jobs.small_publishes }.acquire().await;
+        let _turn = self.turn_for_job(is_large, Size::Batch).await;
 
         let mut draft = Draft::again(self, &parent, &made, blob).await?;
         let kept = draft.blobs().clone();

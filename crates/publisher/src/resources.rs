@@ -44,7 +44,7 @@ impl Publication {
             }
             _ => resource.version().expect("every other resource has one"),
         };
-        let _turn = self.shared.context.jobs.downloads.acquire().await;
+        let _turn = self.shared.context.jobs.downloads.reserve(device, &self.name, 1).await;
         self.in_version(version, |snapshot, metadata| self.part_of(snapshot, metadata, resource))
             .await
     }

@@ -140,12 +140,24 @@ impl Commit {
     }
 }
 
+/// What follows a slot.
+pub enum Unread {
+    Commits(Vec<Commit>),
+    /// At least this many bytes, which were not read.
+    Bytes(u64),
+}
+
 /// Reads one region's log.
 #[async_trait::async_trait]
 pub trait History: Send + Sync {
     /// The next commits after `slot`, a bounded amount, and none at the end. Slots count from 1.
     /// It loads no held capture's vector.
     async fn after(&self, slot: u64) -> Result<Vec<Commit>>;
+
+    /// The same, unless the log's entries show that they would take over `most_bytes` of memory.
+    async fn after_within(&self, slot: u64, _most_bytes: u64) -> Result<Unread> {
+        self.after(slot).await.map(Unread::Commits)
+    }
 
     /// [`History::after`] for a `slot` that a published one follows, so there is one commit at least.
     async fn published_after(&self, slot: u64) -> Result<Vec<Commit>> {

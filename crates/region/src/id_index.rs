@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use cellsync_protocol::split_capture_id;
 use cellsync_store::context::Era;
+use cellsync_store::limits::Reservation;
 use cellsync_store::log::Slot;
 use cellsync_store::{Error, Result};
 use futures::future::BoxFuture;
@@ -21,7 +22,6 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::entry::{Entry, Op};
@@ -190,10 +190,10 @@ impl Replay {
         &self,
         slot: &Slot<Entry>,
         chosen: impl Fn(&Op) -> bool,
-    ) -> Option<OwnedSemaphorePermit> {
+    ) -> Option<Reservation> {
         let sources = slot.entry.ops.iter().filter(|op| chosen(op)).flat_map(|op| op.sources(true));
         let bytes = sources.map(|source| source.piece.len as usize).sum();
-        self.region.context.jobs.log_searches.take(bytes).await
+        self.region.context.jobs.log_searches.memory(self.region.folder.as_ref(), bytes).await
     }
 
     /// Builds the segments of the slots that this node has seen since it last did, so that a promotion

@@ -7,14 +7,14 @@ use parking_lot::Mutex;
 
 /// Amounts by name. It holds only those above zero.
 #[derive(Default)]
-pub(crate) struct Counts(BTreeMap<String, usize>);
+struct Counts(BTreeMap<String, usize>);
 
 impl Counts {
-    pub fn get(&self, name: &str) -> usize {
+    fn get(&self, name: &str) -> usize {
         self.0.get(name).copied().unwrap_or(0)
     }
 
-    pub fn adjust(&mut self, name: &str, less: usize, more: usize) {
+    fn adjust(&mut self, name: &str, less: usize, more: usize) {
         match self.0.get_mut(name) {
             Some(amount) if *amount + more == less => _ = self.0.remove(name),
             Some(amount) => *amount = *amount + more - less,

@@ -5,7 +5,6 @@
 //! | memory for writes and downloads | [`Budget`], [`DownloadCache`] | is refused |
 //! | memory that a request's work holds | [`Budget::reserve`] | waits |
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
-//! | one token's downloads that are being put together | [`Turns`] | waits |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
 //! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
@@ -13,7 +12,6 @@
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
 
-mod budget;
 mod concurrency;
 mod connections;
 mod download_cache;
@@ -21,13 +19,11 @@ mod exchange;
 mod handshakes;
 mod seat_limit;
 mod seats;
-mod turns;
 
-pub(crate) use budget::{Budget, Reservation};
+pub(crate) use cellsync_store::limits::{Budget, Reservation};
 pub(crate) use concurrency::{ConcurrencyLimit, Permit};
 pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use handshakes::HandshakeQueue;
 pub(crate) use seats::Seats;
-pub(crate) use turns::Turns;

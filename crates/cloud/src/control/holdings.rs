@@ -35,6 +35,11 @@ impl Control {
         device.regions.iter().filter(|&it| !holdings.held.contains(it)).cloned().collect()
     }
 
+    /// The slot that last changed a reassigned device's regions or its token.
+    pub fn reassigned_slot(&self, name: &str) -> Option<u64> {
+        self.holdings.get(name).map(|holdings| holdings.slot)
+    }
+
     /// The edit that serves `region` again to a device which turns out to search it still.
     pub fn resumed_move(&self, name: &str, region: &str) -> Option<Edit> {
         let is_due = self.holdings.get(name)?.left.contains(region)

@@ -258,7 +258,7 @@ pub(super) async fn status(
     Extension(access): Extension<Access>,
     Path(device): Path<String>,
 ) -> Answer<Json<DeviceStatus>> {
-    let _turn = cloud.context.jobs.pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.turn("devices").await;
     Ok(Json(cloud.device_status(access.control(), &device).await?))
 }
 

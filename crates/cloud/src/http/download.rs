@@ -1,5 +1,7 @@
 //! A device's downloads: packs and records, which proxies may cache, and all else that a step names.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -21,9 +23,6 @@ use super::relay::{MAX_SYNC_BYTES, forward, no_room, relayed};
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, too_old};
 use crate::node::Cloud;
-
-/// How many downloads a node puts together at once for one token.
-const TURNS_OF_TOKEN: usize = 4;
 
 #[derive(Deserialize)]
 pub(super) struct Span {
@@ -92,7 +91,7 @@ pub(super) async fn records(
 
 /// The region and the digest in a path that the device may read.
 async fn named(
-    cloud: &Cloud,
+    cloud: &Arc<Cloud>,
     access: &Access,
     Path((region, digest)): Path<(String, String)>,
 ) -> Answer<(String, Digest)> {
@@ -101,7 +100,7 @@ async fn named(
     Ok((region, digest))
 }
 
-pub(super) async fn check_reads(cloud: &Cloud, access: &Access, region: &str) -> Answer<()> {
+pub(super) async fn check_reads(cloud: &Arc<Cloud>, access: &Access, region: &str) -> Answer<()> {
     match access.control().may_download(&access.device, region)
         && !Box::pin(has_overstayed(cloud, access, region)).await
     {
@@ -203,7 +202,7 @@ async fn read(
     download_cache.hold(&access.device, region, name, bytes).ok_or_else(full)
 }
 
-/// Puts a resource together, in one of its token's turns.
+/// Puts a resource together.
 async fn make(
     cloud: &Cloud,
     access: &Access,
@@ -212,13 +211,12 @@ async fn make(
     target: Option<Digest>,
 ) -> Answer<Bytes> {
     let (device, control) = (&access.device, access.control());
-    let _turn = cloud.download_turns.take(&access.account(), TURNS_OF_TOKEN).await;
     // It isn't refused, since a download keeps its filter once that is withdrawn.
     let _alone = match resource {
         Resource::Sketch { set: MemberSet::Matching(filter), .. }
             if control.first_filter(device) != Some(filter) =>
         {
-            Some(cloud.context.jobs.unassigned_sketches.acquire().await)
+            Some(cloud.context.jobs.unassigned_sketches.turn(device).await)
         }
         _ => None,
     };

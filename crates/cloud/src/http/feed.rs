@@ -62,7 +62,7 @@ pub(super) async fn captures(
     let mut limit = page_size(limit)?;
     let after: Option<Cursor> =
         after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
-    let _turn = cloud.context.jobs.pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.turn("feed").await;
     let head = cloud.existing_region(access.control(), &region).await?;
     let mut memory = None;
     let (page, next) = match access.control().collection() {
@@ -71,7 +71,7 @@ pub(super) async fn captures(
             let replay = &cloud.served(access.control(), &region)?.replay;
             let unread = head.state.captures.saturating_sub(after.unwrap_or_default().passed());
             limit = replay.page_len(limit).min(unread.max(1) as usize);
-            memory = cloud.context.jobs.feed_pages.take(limit * capture_bytes).await;
+            memory = cloud.context.jobs.feed_pages.memory(&region, limit * capture_bytes).await;
             // Readers that have stalled then slow the others down, but can't stop them.
             if room.is_full() {
                 limit = limit.min(SMALL_BYTES / capture_bytes).max(1);

@@ -77,7 +77,12 @@ struct Idle {
 
 impl Idle {
     /// There is none unless, as far as this node has seen, the poll's answer would tell nothing new.
-    async fn check(cloud: &Cloud, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
+    async fn check(
+        cloud: &std::sync::Arc<Cloud>,
+        region: &str,
+        headers: &HeaderMap,
+        body: &[u8],
+    ) -> Option<Idle> {
         let access = Access::likely(cloud, Need::Token, headers).await.ok()?;
         let token = bearer(headers).ok()?.parse().ok()?;
         let Answered { is_in_step, settings_tag, head, .. } =

@@ -23,7 +23,7 @@ use crate::admission::{ConcurrencyLimit, Exchange, Reservation};
 use crate::node::Cloud;
 
 /// A body up to this long is let in whatever the load, so that large writes never crowd out reads.
-const SMALL_BYTES: usize = 16 << 10;
+pub(super) const SMALL_BYTES: usize = 16 << 10;
 /// How many times its length a body takes in addition while it is parsed, or its fault is explained.
 pub(super) const PARSING_FACTOR: usize = 3;
 

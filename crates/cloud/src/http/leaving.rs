@@ -4,27 +4,37 @@
 //! The time counts from the tablet's first use of them since its reassignment, as it may have been
 //! offline for any time before that.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::HeaderMap;
 use cellsync_protocol::Held;
 use object_store::path::Path;
+use tokio::time::timeout;
 
 use super::Answer;
 use super::auth::{Access, Need};
-use super::sync::note_move;
-use crate::control::{Control, Edit, MoveEdit};
-use crate::node::Cloud;
+use crate::node::{Cloud, MoveNote, Sign};
 use crate::{Error, Result};
 
 /// How long a device may go on reading the regions that it is leaving.
 const TIME_TO_LEAVE: Duration = Duration::from_hours(30 * 24);
+/// How long a request waits for the control log, if its answer doesn't rest on that.
+const LOG_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Has what a request shows of a device's move logged, if that is news. A failure fails no request, as the
+/// next one tries again.
+pub(super) async fn note_move(cloud: &Arc<Cloud>, access: &Access, region: &str, sign: Sign) {
+    if let Some(note) = MoveNote::new(access.control(), &access.device, region, sign) {
+        _ = Box::pin(timeout(LOG_PATIENCE, cloud.log_move(note))).await;
+    }
+}
 
 /// Has `region` served again to a device that `holds` a version of it, if the device has yet to get the
 /// regions that replace it. One that should have dropped it is told so again. Either way it returns the
 /// device's new access.
 pub(super) async fn resume_move(
-    cloud: &Cloud,
+    cloud: &Arc<Cloud>,
     access: &Access,
     region: &str,
     headers: &HeaderMap,
@@ -33,16 +43,9 @@ pub(super) async fn resume_move(
     let name = &access.device;
     let resumes = access.control().resumed_move(name, region).is_some()
         && is_published(cloud, access, region, holds).await?;
-    let edit = |control: &Control| {
-        control
-            .resumed_move(name, region)
-            .filter(|_| resumes)
-            .or(control.repeated_drop(name, region))
-    };
-    if edit(access.control()).is_none() {
-        return Ok(None);
-    }
-    cloud.edit(None, |control| Ok(Vec::from_iter(edit(control)))).await?;
+    let sign = Sign::Lingers { holds: resumes };
+    let Some(note) = MoveNote::new(access.control(), name, region, sign) else { return Ok(None) };
+    cloud.log_move(note).await?;
     Access::likely(cloud, Need::Token, headers).await.map(Some)
 }
 
@@ -63,16 +66,12 @@ async fn is_published(
 }
 
 /// Whether a device is leaving `region`, and has had its time for that. It is then ordered to drop it.
-pub(super) async fn has_overstayed(cloud: &Cloud, access: &Access, region: &str) -> bool {
+pub(super) async fn has_overstayed(cloud: &Arc<Cloud>, access: &Access, region: &str) -> bool {
     let name = &access.device;
     let Some(slot) = access.control().move_out_of(name, region) else { return false };
     match time_spent_leaving(cloud, name, slot).await {
         Ok(time) if time >= TIME_TO_LEAVE => {
-            let end = |control: &Control| {
-                let is_same_move = control.move_out_of(name, region) == Some(slot);
-                is_same_move.then(|| Edit::Move(name.clone(), MoveEdit::DropFirst))
-            };
-            note_move(cloud, access, end).await;
+            note_move(cloud, access, region, Sign::Overstayed { slot }).await;
             true
         }
         Ok(_) => false,

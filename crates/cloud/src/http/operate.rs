@@ -39,7 +39,7 @@ pub(super) async fn status(
     State(cloud): Shared,
     Extension(access): Extension<Access>,
 ) -> Answer<Response> {
-    let _turn = cloud.context.jobs.pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.turn("status").await;
     let status = cloud.status(access.control()).await?;
     Ok(cloud.context.host.offload(|| Json(status).into_response()).await)
 }
@@ -101,7 +101,7 @@ pub(super) async fn audit(
     Query(Page { after, limit }): Query<Page>,
 ) -> Answer<Json<Audit>> {
     let after = after.filter(|text| !text.is_empty()).map(|text| text.parse()).transpose()?;
-    let _turn = cloud.context.jobs.pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.turn("audit").await;
     Ok(Json(cloud.audit_page(after.unwrap_or_default(), page_size(limit)?).await?))
 }
 

@@ -149,7 +149,9 @@ pub(super) async fn change(
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let (seed, control) =
         (cloud.collection_seed(access.control()).await?, access.control().clone());
-    let room = cloud.context.jobs.parsing.take(PARSING_FACTOR * body.len()).await;
+    let room = cloud.context.jobs.parsing.memory(&region, PARSING_FACTOR * body.len()).await;
+    // So that a delete doesn't wait in line with uploads and pages of feeds.
+    let is_short = body.len() <= super::intake::SMALL_BYTES;
     let check = move || -> Answer<_> {
         // Here, as parsing goes on if the client leaves.
         let _room = room;
@@ -168,7 +170,7 @@ pub(super) async fn change(
         // A refusal is kept like any other, as the collection's settings may yet change.
         Ok((Batch::new(changes, space.as_ref()), draft, once))
     };
-    let (batch, draft, once) = cloud.compute(check).await?;
+    let (batch, draft, once) = if is_short { check() } else { cloud.compute(check).await }?;
     let change = async |Attempt { ticket, earlier, .. }| {
         let conditional = batch.as_ref().ok().filter(|it| it.unless_written_since.is_some());
         let (ids, control) = (conditional.map(Batch::ids).transpose()?, access.control());

@@ -19,13 +19,12 @@ use cellsync_server::{ApiError, read_body};
 use cellsync_store::Store;
 
 use super::auth::{Access, Need};
-use super::leaving::{has_overstayed, resume_move};
+use super::leaving::{has_overstayed, note_move, resume_move};
 use super::relay::MAX_SYNC_BYTES;
 use super::{Answer, RegionName, Shared, standing};
 use crate::Error;
-use crate::control::{Control, Edit};
 use crate::node::health::Report;
-use crate::node::{Cloud, Served};
+use crate::node::{Cloud, Served, Sign};
 
 /// How long a poll waits for the head to be published. That usually saves it a second poll.
 const PUBLISH_PATIENCE: Duration = Duration::from_secs(2);
@@ -97,7 +96,7 @@ struct Advice {
 
 /// Answers the poll in `body`.
 pub(super) async fn answer(
-    cloud: &Cloud,
+    cloud: &Arc<Cloud>,
     access: &Access,
     region: &str,
     headers: &HeaderMap,
@@ -138,7 +137,7 @@ pub(super) async fn answer(
 
 /// Decides a device's next step, and notes its health.
 async fn advise(
-    cloud: &Cloud,
+    cloud: &Arc<Cloud>,
     access: &Access,
     region: &str,
     headers: &HeaderMap,
@@ -190,7 +189,7 @@ async fn advise(
     }
     if device.reads(region) {
         if poll.holds.is_some() {
-            note_move(cloud, access, |control| control.arrival(name, region)).await;
+            note_move(cloud, access, region, Sign::Arrived).await;
         }
         let v2::Health { pending, free_bytes, build, last_error, download, pending_files } =
             poll.health;
@@ -206,20 +205,6 @@ async fn advise(
         cloud.health.record(name, region, report);
     }
     Ok(Advice { head: Some(head), version, keep_captures, next })
-}
-
-/// Logs the edit of a device's move that a poll calls for, if any. A failure fails no poll, as the
-/// next one tries again.
-pub(super) async fn note_move(
-    cloud: &Cloud,
-    access: &Access,
-    edit: impl Fn(&Control) -> Option<Edit>,
-) {
-    if edit(access.control()).is_some()
-        && let Err(error) = Box::pin(cloud.edit(None, |it| Ok(Vec::from_iter(edit(it))))).await
-    {
-        tracing::warn!(device = access.device, %error, "the progress of a move was not logged");
-    }
 }
 
 /// The way on for a device that reads a region whose log is at version `head`.

@@ -19,9 +19,10 @@ use tokio::time::Instant;
 use super::Vectors;
 use super::closure::Closure;
 use super::health::HealthRecords;
+use super::move_notes::MoveNotes;
 use super::reachability::Reachability;
 use super::restore::AwaitedRestore;
-use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, Seats, Turns};
+use crate::admission::{Budget, ConcurrencyLimit, DownloadCache, Seats};
 use crate::audit::AuditLog;
 use crate::cluster::{Cluster, Crowds};
 use crate::control::{Control, Edit};
@@ -41,8 +42,6 @@ pub(crate) struct Cloud {
     /// The same for other nodes' searches. It is apart, so that no two nodes wait for each other.
     pub shares: Arc<Budget>,
     pub download_cache: DownloadCache,
-    /// By token.
-    pub download_turns: Turns,
     pub upload_writer: Arc<uploads::Writer>,
     /// By device. Those who ask with keys count as one, with the empty name.
     pub requests: ConcurrencyLimit,
@@ -61,6 +60,7 @@ pub(crate) struct Cloud {
     pub last_retrain: Mutex<Option<Instant>>,
     /// When the fleet's metrics are next worked out. Whoever does that holds the lock.
     pub(super) fleet_metrics_due: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    pub(super) move_notes: MoveNotes,
     pub(super) closure: Closure,
     pub(super) cache: PathBuf,
     logs: Mutex<BTreeMap<String, Arc<Region>>>,
@@ -79,7 +79,6 @@ impl Cloud {
             work: Budget::new(bounds::WORK),
             shares: Budget::new(bounds::SHARES),
             download_cache: DownloadCache::new(context.tuning.download_buffer_bytes),
-            download_turns: Turns::default(),
             upload_writer: uploads::Writer::new(context.clone()),
             requests: ConcurrencyLimit::default(),
             uploads: ConcurrencyLimit::default(),
@@ -94,6 +93,7 @@ impl Cloud {
             context,
             last_retrain: Mutex::default(),
             fleet_metrics_due: Arc::default(),
+            move_notes: MoveNotes::default(),
             closure: Closure::default(),
             cache,
             logs: Mutex::default(),

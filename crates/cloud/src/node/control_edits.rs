@@ -26,7 +26,7 @@ impl Cloud {
     ) -> Result<Control> {
         let entry =
             |control: &Control| Ok(Entry { edits: decide(control)?, author, ..Entry::default() });
-        Ok(self.append_entry(None, entry).await?.0)
+        Ok(self.append_for(author, None, entry).await?.0)
     }
 
     /// The same, unless another copy of the request has done so. Even a request that changes nothing
@@ -60,7 +60,7 @@ impl Cloud {
                 subject: subject.clone(),
             })
         };
-        match self.append_entry(ticket, entry).await? {
+        match self.append_for(author, ticket, entry).await? {
             (_, Some(Fate::Refused)) => Err(refused_before()),
             (control, _) => Ok(control),
         }
@@ -76,6 +76,16 @@ impl Cloud {
     /// Returns the state that results, and the request's fate if another copy has settled that.
     pub(super) async fn append_entry(
         &self,
+        ticket: Option<Ticket>,
+        decide: impl Fn(&Control) -> Result<Entry>,
+    ) -> Result<(Control, Option<Fate>)> {
+        self.append_for(ticket.map(|ticket| ticket.author), ticket, decide).await
+    }
+
+    /// Each action has its own line, so that a revocation doesn't wait for a fleet's reassignments.
+    async fn append_for(
+        &self,
+        author: Option<Author>,
         mut ticket: Option<Ticket>,
         decide: impl Fn(&Control) -> Result<Entry>,
     ) -> Result<(Control, Option<Fate>)> {
@@ -98,7 +108,8 @@ impl Cloud {
                 Ok(Some(entry))
             };
             let look = || Box::pin(self.look_for_callers_revocation());
-            let tip = self.control.update_after(look, entry).await?;
+            let kind = author.map(|author| author.action as u8);
+            let tip = self.control.update_after(kind, look, entry).await?;
             match (hold, &mut ticket) {
                 (Some(Hold::Settled(fate)), _) => return Ok((tip.state.clone(), Some(fate))),
                 (Some(Hold::Unsearched), Some(ticket)) => {

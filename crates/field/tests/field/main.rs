@@ -15,6 +15,7 @@ mod links;
 mod listing;
 mod months;
 mod queries;
+mod queues;
 mod regions;
 mod restored_deletions;
 mod roaming;

@@ -37,12 +37,16 @@ pub fn set(numbers: impl IntoIterator<Item = u64>) -> BTreeSet<u64> {
     numbers.into_iter().collect()
 }
 
+/// Changes what each node is made of.
+type Adjust = Box<dyn Fn(&mut NodeParts) + Send + Sync>;
+
 pub struct Site {
     pub dim: usize,
     pub store: Arc<InMemory>,
     node: Node,
     router: Arc<Mutex<Router>>,
     starts: u64,
+    adjust: Adjust,
     /// One calendar for every node and tablet, so that backups and closed folders age.
     pub clock: Arc<dyn Clock>,
 }
@@ -51,8 +55,8 @@ fn host(seed: u64) -> Host {
     Host::simulated(MemoryDisk::new(seed), seed)
 }
 
-async fn start_node(store: Arc<InMemory>, host: Host) -> Node {
-    let parts = NodeParts {
+async fn start_node(store: Arc<InMemory>, host: Host, adjust: &Adjust) -> Node {
+    let mut parts = NodeParts {
         store,
         host,
         cache: "/cache".into(),
@@ -68,6 +72,7 @@ async fn start_node(store: Arc<InMemory>, host: Host) -> Node {
             ..Default::default()
         },
     };
+    adjust(&mut parts);
     Node::start(parts).await.unwrap()
 }
 
@@ -91,13 +96,32 @@ impl Site {
         captures: &str,
         settings: Value,
     ) -> Site {
+        Site::begin(calendar, captures, settings, Box::new(|_| {})).await
+    }
+
+    /// The same as [`Site::new`], but its nodes' parts are changed.
+    pub async fn adjusted(
+        captures: &str,
+        adjust: impl Fn(&mut NodeParts) + Send + Sync + 'static,
+    ) -> Site {
+        Site::begin(|right| right, captures, json!({"dim": 8}), Box::new(adjust)).await
+    }
+
+    async fn begin(
+        calendar: impl FnOnce(Arc<dyn Clock>) -> Arc<dyn Clock>,
+        captures: &str,
+        settings: Value,
+        adjust: Adjust,
+    ) -> Site {
         let dim = settings["dim"].as_u64().unwrap() as usize;
         let store = Arc::new(InMemory::new());
         let host = host(0);
         let clock = host.clock.clone();
-        let node = start_node(store.clone(), Host { clock: calendar(clock.clone()), ..host }).await;
+        let node =
+            start_node(store.clone(), Host { clock: calendar(clock.clone()), ..host }, &adjust)
+                .await;
         let router = Arc::new(Mutex::new(node.router()));
-        let site = Site { dim, store, router, node, starts: 0, clock };
+        let site = Site { dim, store, router, node, starts: 0, adjust, clock };
         site.call("PUT", "collection", settings).await;
         site.call("PUT", "regions/r", json!({"captures": captures})).await;
         site.insert("r", 0..50).await;
@@ -120,13 +144,16 @@ impl Site {
         self.node.kill();
         self.starts += 1;
         let host = Host { clock, ..host(self.starts) };
-        self.node = start_node(self.store.clone(), host).await;
+        self.node = start_node(self.store.clone(), host, &self.adjust).await;
         *self.router.lock() = self.node.router();
     }
 
     /// Gives the node a store of files, until it is replaced.
     pub fn keep_files_in(&self, store: Arc<InMemory>, lists_in_order: bool) {
-        let files = FileStore::new(store, lists_in_order, &Default::default());
+        self.serve_files(FileStore::new(store, lists_in_order, &Default::default()));
+    }
+
+    pub fn serve_files(&self, files: FileStore) {
         *self.router.lock() = self.node.router_with(Some(files));
     }
 

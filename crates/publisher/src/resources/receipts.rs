@@ -6,8 +6,8 @@ use bytes::Bytes;
 use cellsync_codec::Key;
 use cellsync_protocol::v2::ReceiptPage;
 use cellsync_protocol::{seal, v1, v2};
+use cellsync_store::limits::Reservation;
 use cellsync_store::{Error, Result};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Publication, Snapshot};
 use crate::{receipts, receipts_v1};
@@ -69,7 +69,7 @@ impl Publication {
         device: &str,
         way: Range<u64>,
         mut bytes: usize,
-    ) -> Result<Option<OwnedSemaphorePermit>> {
+    ) -> Result<Option<Reservation>> {
         if !way.is_empty() {
             let span = receipts::span(Key::of(device), way.start, u64::MAX);
             bytes += snapshot.trees.receipts_v1.blocks_around(&self.blobs, span).await?.0;
@@ -80,6 +80,6 @@ impl Publication {
                  under a new name once it has uploaded its captures"
             )));
         }
-        Ok(self.shared.context.jobs.receipts.take(EXPANSION * bytes).await)
+        Ok(self.shared.context.jobs.receipts.memory(device, EXPANSION * bytes).await)
     }
 }

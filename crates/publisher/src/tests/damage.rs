@@ -579,7 +579,8 @@ async fn a_publish_that_waits_long_for_its_turn_is_not_started_again() {
     let (node, records) = (world.node(), world.records(0..5));
     world.log(records.into_iter().map(Change::Upsert));
     let context = &node.shared.context;
-    let turns = context.jobs.small_publishes.acquire_many(4).await;
+    let turns =
+        context.jobs.drafts.reserve("", "others", cellsync_store::limits::bounds::DRAFTS).await;
     let others = async move {
         tokio::time::sleep(Duration::from_secs(1000)).await;
         drop(turns);

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::*;
 use crate::draft::Draft;
 
-/// A log that counts its reads.
+/// A log that counts its reads, each of which takes ten seconds.
 struct Counted<'a>(&'a ModelLog, AtomicUsize);
 
 #[async_trait::async_trait]
@@ -24,26 +24,26 @@ impl History for Counted<'_> {
 
     async fn after(&self, slot: u64) -> Result<Vec<Commit>> {
         self.1.fetch_add(1, Relaxed);
+        tokio::time::sleep(Duration::from_secs(10)).await;
         self.0.after(slot).await
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_few_regions_read_their_logs_while_they_wait_for_a_turn() {
+async fn no_region_reads_its_log_while_it_waits_for_a_turn() {
     let mut world = World::new(1, PublishTuning::tiny());
     let (node, records) = (world.node(), world.records(0..5));
     world.log(records.into_iter().map(Change::Upsert));
-    let (log, turns) = (Counted(&world.model, 0.into()), &node.shared.context.jobs.small_publishes);
-    let taken = turns.acquire_many(turns.available_permits() as u32).await;
+    let log = Counted(&world.model, 0.into());
     let publish = async |n: u32| {
         node.region(&n.to_string()).publish(&log, Goal::Version(1)).await.unwrap().manifest.count
     };
-    let (counts, reads) = tokio::join!(join_all((0..50).map(publish)), async {
-        tokio::time::sleep(Duration::from_secs(10)).await;
-        drop(taken);
+    let (counts, reads) = tokio::join!(join_all((0..200).map(publish)), async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
         log.1.load(Relaxed)
     });
-    assert_eq!((counts, reads), (vec![5; 50], 8));
+    // No more have read anything than the drafts that their share of the memory has room for.
+    assert_eq!((counts, reads), (vec![5; 200], 58));
 }
 
 #[tokio::test(start_paused = true)]

@@ -50,7 +50,7 @@ async fn a_poll_reads_few_of_many_receipts_and_their_download_waits_for_memory()
     assert!(matches!(next, Next::Step(step) if step.receipts_after == Some(0)));
     assert!(context.metrics.store_read_bytes.get() < 100_000);
 
-    let all_memory = context.jobs.receipts.take(usize::MAX).await;
+    let all_memory = context.jobs.receipts.memory("another", usize::MAX).await;
     let fetch = || region.resource("t", &Resource::ReceiptsV2 { after: 0, through: 4 });
     assert!(timeout(Duration::from_secs(60), fetch()).await.is_err());
     drop(all_memory);

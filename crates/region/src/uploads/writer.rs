@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cellsync_store::Result;
 use cellsync_store::context::{Context, stopped};
+use futures::future::join_all;
 use object_store::PutPayload;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -75,7 +76,7 @@ impl Writer {
     }
 
     fn close(&self, state: &mut State) {
-        let Gathered { chunks, waiting, .. } = std::mem::take(&mut state.open);
+        let Gathered { chunks, mut waiting, .. } = std::mem::take(&mut state.open);
         if waiting.is_empty() {
             return;
         }
@@ -86,7 +87,12 @@ impl Writer {
         self.context.spawn(async move {
             let stored =
                 store.put_either(names.map(ObjectName::path), PutPayload::from_iter(chunks));
-            let name = stored.await.map(|which| names[which]);
+            let name = tokio::select! {
+                biased;
+                stored = stored => stored.map(|which| names[which]),
+                // Nothing would refer to it, and no budget counts its bytes any more.
+                _ = join_all(waiting.iter_mut().map(oneshot::Sender::closed)) => return,
+            };
             waiting.into_iter().for_each(|reply| _ = reply.send(name.clone()));
         });
     }

@@ -1,10 +1,13 @@
-//! How many jobs of each kind a node runs at once. The others wait, in the order of their arrival.
+//! How many jobs of each kind a node runs at once. The others wait.
 //!
-//! Together with each job's own bound, these are what limits a node's memory.
+//! Together with each job's own bound, these are what limits a node's memory. A plain semaphore does only for
+//! jobs that are all alike, and that no delete or revocation waits for.
+
+use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
-use super::{ByteLimit, bounds};
+use super::{Budget, bounds};
 
 /// One node's permits, by kind of job.
 #[derive(Debug)]
@@ -13,33 +16,29 @@ pub struct JobLimits {
     /// commits and heartbeats.
     pub computing: Semaphore,
     /// The memory in which changes are parsed.
-    pub parsing: ByteLimit,
+    pub parsing: Arc<Budget>,
     /// The memory in which pages of feeds are put together.
-    pub feed_pages: ByteLimit,
+    pub feed_pages: Arc<Budget>,
     /// The memory for the bodies of slots that are searched for ids.
-    pub log_searches: ByteLimit,
+    pub log_searches: Arc<Budget>,
     /// The memory in which devices' receipts are read.
-    pub receipts: ByteLimit,
+    pub receipts: Arc<Budget>,
     /// Reading a slot for the index of ids.
     pub indexed_slots: Semaphore,
     /// Putting together a page of a feed, the audit or the status, which takes tens of megabytes.
-    pub pages: Semaphore,
+    pub pages: Arc<Budget>,
     /// Publishing an import, an epoch or anything else that goes through a whole region.
     pub large_publishes: Semaphore,
-    /// Logging such a change, and waiting until it is published.
+    /// Beginning such a job. What is logged by then finds no line for [`Self::large_publishes`].
     pub rollouts: Semaphore,
-    /// Holding what was read of a log until it is published, which takes tens of megabytes.
-    pub unpublished_reads: Semaphore,
-    /// Publishing anything less.
-    pub small_publishes: Semaphore,
-    /// Publishing a few changes while the store is slow to take them, in place of those two permits.
-    pub slow_publishes: Semaphore,
-    /// Making small merged packs. One of a full step counts as eight.
-    pub merges: Semaphore,
-    /// Putting together a download of cells.
-    pub downloads: Semaphore,
+    /// The memory for publishing anything less.
+    pub drafts: Arc<Budget>,
+    /// Merging packs. One of a full step counts as eight, and the larger ones may take half.
+    pub merges: Arc<Budget>,
+    /// Putting together a download of cells: four for one device, and twelve for one region.
+    pub downloads: Arc<Budget>,
     /// Testing a region against a filter that its device hasn't been given, or no longer has.
-    pub unassigned_sketches: Semaphore,
+    pub unassigned_sketches: Arc<Budget>,
     /// Previewing an import, which holds all of its ids.
     pub previews: Semaphore,
     /// Verifying the whole store.
@@ -56,20 +55,18 @@ impl Default for JobLimits {
     fn default() -> JobLimits {
         JobLimits {
             computing: Semaphore::new(8),
-            parsing: ByteLimit::new(bounds::PARSING),
-            feed_pages: ByteLimit::new(bounds::FEED_PAGES),
-            log_searches: ByteLimit::new(bounds::LOG_SEARCHES),
-            receipts: ByteLimit::new(bounds::RECEIPTS),
+            parsing: Budget::without_shares(bounds::PARSING),
+            feed_pages: Budget::without_shares(bounds::FEED_PAGES),
+            log_searches: Budget::without_shares(bounds::LOG_SEARCHES),
+            receipts: Budget::without_shares(bounds::RECEIPTS),
             indexed_slots: Semaphore::new(64),
-            pages: Semaphore::new(8),
+            pages: Budget::without_shares(8),
             large_publishes: Semaphore::new(1),
             rollouts: Semaphore::new(1),
-            unpublished_reads: Semaphore::new(8),
-            small_publishes: Semaphore::new(4),
-            slow_publishes: Semaphore::new(32),
-            merges: Semaphore::new(64),
-            downloads: Semaphore::new(16),
-            unassigned_sketches: Semaphore::new(1),
+            drafts: Budget::with_caller_weight(bounds::DRAFTS, 0),
+            merges: Budget::with_caller_weight(128, 0),
+            downloads: Budget::with_caller_weight(24, 4),
+            unassigned_sketches: Budget::without_shares(1),
             previews: Semaphore::new(2),
             verifications: Semaphore::new(1),
             searches: Semaphore::new(8),

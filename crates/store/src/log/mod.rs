@@ -53,6 +53,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::context::{Context, Era};
+use crate::limits::Budget;
 use crate::store::stored;
 use crate::store::stored::Layout;
 use crate::{Error, Result};
@@ -142,8 +143,8 @@ pub struct View<S: State> {
     gap_checked: Mutex<Option<Instant>>,
     refreshes: Coalesced<Result<Arc<Tip<S>>>>,
     readers: Mutex<Readers<S>>,
-    /// Keeps a node's own updates from racing each other.
-    updating: tokio::sync::Mutex<()>,
+    /// Keeps a node's own updates from racing each other. Their kinds take turns.
+    updating: Arc<Budget>,
     /// Wakes those who [watch](Log::watch) the log.
     news: Notify,
     /// Wakes those who wait for any slot.
@@ -165,7 +166,7 @@ impl<S: State> Log<S> {
             gap_checked: Mutex::default(),
             refreshes: Coalesced::default(),
             readers: Mutex::default(),
-            updating: Default::default(),
+            updating: Budget::without_shares(1),
             news: Notify::new(),
             advanced: Notify::new(),
             next_look: Instant::now().into(),
@@ -258,16 +259,18 @@ impl<S: State> Log<S> {
         &self,
         decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
     ) -> Result<Arc<Tip<S>>> {
-        self.update_after(|| std::future::ready(Ok(())), decide).await
+        self.update_after((), || std::future::ready(Ok(())), decide).await
     }
 
-    /// The same, but each time it has chosen a slot it awaits `prepare`, and only then decides.
+    /// The same, but each time it has chosen a slot it awaits `prepare`, and only then decides. It waits in
+    /// line only with updates of its `kind`.
     pub async fn update_after<F: Future<Output = Result<()>>>(
         &self,
+        kind: impl std::hash::Hash,
         prepare: impl Fn() -> F,
         mut decide: impl FnMut(&S) -> Result<Option<S::Entry>>,
     ) -> Result<Arc<Tip<S>>> {
-        let _alone = self.updating.lock().await;
+        let _alone = self.updating.turn(kind).await;
         for _ in 0..ATTEMPTS {
             let tip = self.refresh().await?;
             prepare().await?;

@@ -15,6 +15,6 @@ impl Store {
             let meta = found.meta.clone();
             Ok((found.bytes().await?, meta))
         };
-        self.call("get", 0, || self.find(path, read)).await
+        self.call("get", path, 0, || self.find(path, read)).await
     }
 }

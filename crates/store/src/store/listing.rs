@@ -39,7 +39,7 @@ impl Store {
             let page: Vec<_> = listing.by_ref().take(LIST_PAGE).try_collect().await?;
             Ok((page, listing))
         };
-        let (mut page, mut listing) = self.call("list", 0, start).await?;
+        let (mut page, mut listing) = self.call("list", folder, 0, start).await?;
         let mut objects = Vec::new();
         loop {
             for object in page {
@@ -84,7 +84,7 @@ impl Store {
     /// The names of the folders directly in a folder.
     pub async fn list_folders(&self, folder: &Path) -> Result<Vec<String>> {
         let listed =
-            self.call("list", 0, || self.objects.list_with_delimiter(Some(folder))).await?;
+            self.call("list", folder, 0, || self.objects.list_with_delimiter(Some(folder))).await?;
         let names = listed.common_prefixes.iter().filter_map(Path::filename);
         Ok(names.filter(|name| !is_foreign(name)).map(String::from).collect())
     }
@@ -118,7 +118,7 @@ impl Store {
         let list = || async {
             Ok(self.objects.list(Some(parent)).take(LIST_PAGE).try_collect::<Vec<_>>().await.ok())
         };
-        let page = self.call("list", 0, list).await?.filter(|page| page.len() < LIST_PAGE);
+        let page = self.call("list", parent, 0, list).await?.filter(|page| page.len() < LIST_PAGE);
         let Some(mut page) = page else { return Ok(None) };
         page.retain(|object| !self.is_hidden(&object.location));
         page.sort_by(|a, b| a.location.cmp(&b.location));
@@ -139,7 +139,7 @@ impl Store {
             }
             Ok(None)
         };
-        self.call("list", 0, find).await
+        self.call("list", folder, 0, find).await
     }
 
     /// Whether an entry in the listing of `folder` is litter, is hidden, or only marks a folder.

@@ -48,13 +48,13 @@ use progress::{Progress, QUICK};
 pub use retries::with_retries;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use trouble::Trouble;
 pub use trouble::{MOST_TRIAL_BYTES, usual_time};
 pub use versions::{ERASED, UNVERSIONED, versions_are_kept};
 
 use crate::context::Metrics;
+use crate::limits::Budget;
 use crate::{Error, Result};
 
 /// The objects that are deleted in one call. S3 takes 1,000, but Ceph works through them one by one.
@@ -70,10 +70,11 @@ const CONFLICT_PAUSES: ExponentialBuilder = ExponentialBuilder::new()
 pub const AUTHORITY: &str = "tls/authority";
 /// Random bytes that go into each token and key.
 pub const SALT: &str = "salt";
-/// The most calls under way, of each size. Long ones have a queue of their own, so that they can't
-/// hold up the reads that every request starts with.
-const SHORT_CALLS: usize = 128;
-const LONG_CALLS: usize = 64;
+/// The calls under way, of each size. A store may throttle any prefix for minutes, and a call keeps its turn
+/// meanwhile so as not to add to that. So the reads or the writes under a top folder may take only half of
+/// the turns, and those under one of its folders a third.
+const SHORT_CALLS: usize = 256;
+const LONG_CALLS: usize = 192;
 const SHORT_BYTES: u64 = 64 << 10;
 
 /// Where the truth is. It is cheap to clone.
@@ -91,7 +92,7 @@ pub struct Store {
     hidden: Arc<OnceLock<Box<dyn Hidden>>>,
     stand_ins: Arc<parking_lot::RwLock<BTreeMap<Path, Bytes>>>,
     /// For short calls, and for long ones.
-    turns: Arc<[Semaphore; 2]>,
+    turns: [Arc<Budget>; 2],
 }
 
 impl Store {
@@ -191,7 +192,7 @@ impl Store {
                 outcome => outcome,
             }
         };
-        self.call("get", 0, || self.find(path, head)).await
+        self.call("get", path, 0, || self.find(path, head)).await
     }
 
     /// A value that [`Store::put_value`] wrote, if it exists.
@@ -215,7 +216,7 @@ impl Store {
         let put = |copy: usize| {
             self.send(&paths[copy], &bytes, PutMode::Overwrite).map_ok(move |()| copy)
         };
-        self.write("put", &bytes, put).await
+        self.write("put", &paths[0], &bytes, put).await
     }
 
     /// Writes a value with a format version and a checksum.
@@ -251,7 +252,7 @@ impl Store {
             }
             Ok(false)
         };
-        self.write("create", bytes, create).await
+        self.write("create", path, bytes, create).await
     }
 
     /// Creates an object unless its name is taken, and returns what the name holds for certain.
@@ -288,7 +289,7 @@ impl Store {
     pub async fn delete(&self, path: &Path) -> Result<()> {
         self.check_may_write()?;
         let delete = || self.objects.delete(path).map(|outcome| self.absences.found(outcome));
-        self.call("delete", 0, || repeat_refused_delete(delete)).await.map(drop)
+        self.call("delete", path, 0, || repeat_refused_delete(delete)).await.map(drop)
     }
 
     /// Removes many objects, in no particular order.
@@ -332,7 +333,8 @@ impl Store {
                 (Err(error), _) => Err(error),
             }
         };
-        let (began, call) = (Instant::now(), self.call("get", expected, || self.find(path, read)));
+        let (began, call) =
+            (Instant::now(), self.call("get", path, expected, || self.find(path, read)));
         let bytes = Box::pin(self.trouble[0].watch(expected, call)).await?;
         self.progress.read(began);
         self.metrics.store_read_bytes.inc_by(bytes.as_ref().map_or(0, Bytes::len) as u64);
@@ -360,6 +362,7 @@ impl Store {
     async fn write<T, F>(
         &self,
         kind: &str,
+        path: &Path,
         bytes: &PutPayload,
         write: impl Fn(usize) -> F,
     ) -> Result<T>
@@ -382,13 +385,20 @@ impl Store {
             };
             outcome.inspect(|_| self.hedger.wrote(len, began.elapsed()))
         };
-        let outcome = Box::pin(self.trouble[1].watch(len, self.call(kind, len, hedged))).await;
+        let outcome =
+            Box::pin(self.trouble[1].watch(len, self.call(kind, path, len, hedged))).await;
         self.progress.wrote(outcome.is_ok());
         outcome
     }
 
     /// The first outcome of `attempt`, or of its latest repeat.
-    async fn call<T, F>(&self, kind: &str, bytes: u64, attempt: impl Fn() -> F) -> Result<T>
+    async fn call<T, F>(
+        &self,
+        kind: &str,
+        path: &Path,
+        bytes: u64,
+        attempt: impl Fn() -> F,
+    ) -> Result<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -408,7 +418,9 @@ impl Store {
             }
         };
         let either = async {
-            let _turn = self.turns[usize::from(bytes > SHORT_BYTES)].acquire().await;
+            let ([top, folder], is_read) = (prefixes(path), matches!(kind, "get" | "list"));
+            let turns = &self.turns[usize::from(bytes > SHORT_BYTES)];
+            let _turn = turns.reserve(&format!("{folder} {is_read}"), (top, is_read), 1).await;
             tokio::select! {
                 biased;
                 outcome = attempt() => outcome,
@@ -455,6 +467,13 @@ pub fn date_ms(object: &ObjectMeta) -> u64 {
     object.last_modified.timestamp_millis().try_into().unwrap_or(0)
 }
 
-fn turns() -> Arc<[Semaphore; 2]> {
-    Arc::new([SHORT_CALLS, LONG_CALLS].map(Semaphore::new))
+fn turns() -> [Arc<Budget>; 2] {
+    [SHORT_CALLS, LONG_CALLS].map(Budget::new)
+}
+
+/// The first part of a name, and the first two.
+fn prefixes(path: &Path) -> [&str; 2] {
+    let name = path.as_ref();
+    let mut ends = name.match_indices('/').map(|(end, _)| end);
+    [(); 2].map(|()| &name[..ends.next().unwrap_or(name.len())])
 }

@@ -52,7 +52,7 @@ pub(super) async fn fleet(
     Extension(access): Extension<Access>,
     choice: Result<Query<Choice>, QueryRejection>,
 ) -> Answer<Response> {
-    let _turn = cloud.context.jobs.pages.acquire().await;
+    let _turn = cloud.context.jobs.pages.turn("status").await;
     let (Query(choice), status) = (choice?, cloud.status(access.control()).await?);
     let now_ms = cloud.context.host.clock.unix_ms();
     let page = cloud.context.host.offload(move || view::page(&status, &choice, now_ms)).await;

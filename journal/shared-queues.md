@@ -25,7 +25,7 @@ A turn that a call keeps through its pauses is then one of its own group's, whic
 | Reading a log, and publishing | 8 and then 4, in order, with a swap to 32 others after 2 s | 1, 2 | One turn, by size. Few changes have a share apart. Batches, backlogs and overdue copies have a line each in the other. |
 | A region's `drafting` lock | held by erasures and expiries while they waited for one of those 4 | 1 | They take a turn of the few. |
 | `large_publishes`, `rollouts` | Erasures stood in the first line alone, so a logged epoch fell behind four of them. | 2 | An erasure passes both, like an epoch. |
-| Overdue erasures | one at a time, before each region's next version | 2 | Ten at a time. A region of under 8 MiB counts as a few changes. |
+| Overdue erasures | one at a time, before each region's next version | 2 | Ten full regions at a time, or more small ones. A region of under 8 MiB counts as a few changes. |
 | Merging packs | 64, in order, kept through the pack's `PUT` | 1, 2 | Shares for small and large ones, and a line for each region |
 | Putting downloads together | 4 for a token, kept while it waited for one of 16. Packs needed the token's too. | 1, 2 | One budget, by device and region. Packs and receipts need none of it. |
 | Sketches for a withdrawn filter | 1, in order | 2 | A line for each device |
@@ -60,7 +60,7 @@ A turn that a call keeps through its pauses is then one of its own group's, whic
 
 ## What is left
 
-- After an outage a region's next version still waits for its own copy, and the eleventh region for another's too. Rewriting the editions that are published meanwhile would end that, and keep both promises. It was not built.
+- After an outage a region's next version still waits for its own copy, and the eleventh full region for another's too. Rewriting the editions that are published meanwhile would end that, and keep both promises. It was not built.
 - 58 regions of one node whose small publishes are all throttled hold up the next, and only 20 are needed beside four backlogs. Their drafts hold memory.
 - A request to a region that its tablet is leaving reads one object under `leaving/`, and waits if that prefix is throttled.
 - Nothing slows the uploads of regions that share faster than their node publishes.

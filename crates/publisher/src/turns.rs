@@ -75,10 +75,11 @@ impl Publication {
     pub(super) async fn turn_to_copy(&self, snapshot: &Snapshot) -> Reservation {
         let vector_bytes = (self.shared.space.dim() * size_of::<f32>()) as u64;
         let bytes = snapshot.record_bytes + snapshot.manifest.count * vector_bytes;
-        match bytes <= self.shared.tuning.blob_bytes as u64 {
-            true => self.turn_to_draft(Size::Few).await,
-            false => self.drafts().reserve("copy", "bulk", COPY_BYTES).await,
+        if bytes <= self.shared.tuning.blob_bytes as u64 {
+            return self.turn_to_draft(Size::Few).await;
         }
+        // It holds no more than the originals and the cells.
+        self.drafts().reserve("copy", "bulk", COPY_BYTES.min(FEW_BYTES + 2 * bytes as usize)).await
     }
 
     fn drafts(&self) -> &Arc<Budget> {

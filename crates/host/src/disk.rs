@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::real::system::UNREADABLE;
-use crate::{AnonymousMemory, LostPages};
+use crate::{LostPages, OfferedMemory, Room};
 
 /// The least that the page cache reads, and so loses to one bad sector.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -67,17 +67,16 @@ pub trait Disk: Debug + Send + Sync {
     fn free_names(&self, _dir: &Path) -> io::Result<u64> {
         Ok(u64::MAX)
     }
-    /// How many bytes of files this process can keep in memory.
-    fn cache_bytes(&self) -> u64 {
-        u64::MAX
-    }
-    /// How many bytes its heap takes beside those. A simulated disk doesn't see the real process.
-    fn heap_bytes(&self) -> u64 {
-        0
+    /// The memory that this process has for its indexes, if that is known. A simulated disk doesn't
+    /// see the real process.
+    fn room(&self) -> Option<Room> {
+        None
     }
     /// Lets the system take the pages of some `memory` when it runs short, as it does those of files.
-    /// Whoever reads it must then ask [`AnonymousMemory::is_still_whole`].
-    fn offer_memory(&self, _memory: &Arc<AnonymousMemory>) {}
+    /// Returns whether it can.
+    fn offer_memory(&self, _memory: &Arc<OfferedMemory>) -> bool {
+        false
+    }
     /// False if `dir` is mounted so that no sync empties the drive's own cache. A power loss may
     /// then undo synced writes, unless the drive protects that cache.
     fn can_flush(&self, _dir: &Path) -> bool {

@@ -10,10 +10,12 @@ mod floats;
 pub mod litter;
 mod lost_pages;
 mod memory;
+mod offered;
 mod paging;
 mod read_only;
 mod real;
 mod reserve;
+mod room;
 mod simulated;
 mod team;
 mod teams;
@@ -21,11 +23,12 @@ mod teams;
 use std::fmt::Debug;
 use std::sync::Arc;
 
-pub use anonymous::{AnonymousMemory, touch_offered_memory};
+pub use anonymous::AnonymousMemory;
 pub use disk::{Advice, Disk, File, HUGE_PAGE_BYTES, Lock, is_unreadable, unreadable};
 pub use floats::with_default_floats;
 pub use lost_pages::LostPages;
 pub use memory::{Counters, Fault, MemoryDisk, unix_path};
+pub use offered::{OfferedMemory, Piece, Word, touch_offered_memory};
 pub use paging::{Fetch, Paging, fetch, fetch_all, paged_bytes, wait_for};
 pub use real::system::hints::heap_bytes;
 pub use real::system::{block_sigpipe, open_file_limit, unreadable_pages};
@@ -33,6 +36,7 @@ pub use real::{
     RealDisk, WholeFile, lower_priority, offload, release, return_freed_memory, trim_heap,
 };
 pub use reserve::ReserveFile;
+pub use room::Room;
 pub use team::Standby;
 pub use teams::Teams;
 /// A moment on the steady clock, which a simulator can move.

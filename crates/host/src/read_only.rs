@@ -53,16 +53,12 @@ impl Disk for ReadOnly {
         self.0.free_bytes(dir)
     }
 
-    fn cache_bytes(&self) -> u64 {
-        self.0.cache_bytes()
+    fn room(&self) -> Option<crate::Room> {
+        self.0.room()
     }
 
-    fn heap_bytes(&self) -> u64 {
-        self.0.heap_bytes()
-    }
-
-    fn offer_memory(&self, memory: &Arc<crate::AnonymousMemory>) {
-        self.0.offer_memory(memory);
+    fn offer_memory(&self, memory: &Arc<crate::OfferedMemory>) -> bool {
+        self.0.offer_memory(memory)
     }
 
     fn can_flush(&self, dir: &Path) -> bool {

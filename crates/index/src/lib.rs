@@ -10,6 +10,7 @@ mod error;
 mod filter;
 mod leaves;
 mod lines;
+mod memory_budget;
 mod originals;
 mod outlining;
 mod planes;

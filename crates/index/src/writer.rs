@@ -1,5 +1,7 @@
 //! The single writer of an index folder.
 
+mod memory;
+
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -11,7 +13,7 @@ use cellsync_host::Disk;
 use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
-use crate::{Error, Result, Snapshot, Transaction, early_checks, outlining};
+use crate::{Error, Result, Snapshot, Transaction, early_checks};
 
 /// A task that found the disk full is tried again with this much more room, or with ample room.
 const MORE_ROOM_BYTES: u64 = 16 << 10;
@@ -20,6 +22,8 @@ const AMPLE_ROOM_BYTES: u64 = 128 << 20;
 const STEP_ROOM_BYTES: u64 = 8 << 20;
 /// One meets a bad sector, the repair in the next meets all the others, and the last knows them.
 const TRIES_OF_A_CHANGE: usize = 3;
+/// After so many steps that only load memory, other upkeep gets one. The kernel may undo them for ever.
+const LOADING_STEPS_IN_A_ROW: usize = 15;
 
 /// An open index folder. The caller holds the folder's lock.
 ///
@@ -44,6 +48,8 @@ pub struct Index {
     disk: Arc<dyn Disk>,
     /// How many times since the last change deriving planes or outlines has met damage.
     failed_derivations: usize,
+    /// How many of the last steps of upkeep only loaded memory.
+    loading_steps: usize,
 }
 
 /// What an index takes of the disk.
@@ -73,6 +79,14 @@ enum Task {
     TidyCache,
 }
 
+impl Task {
+    /// Whether it only decides what is in memory, and puts it there.
+    fn is_loading(self) -> bool {
+        use Task::*;
+        matches!(self, DerivePlanes | Outline | Warm | ReviewCache | TidyCache)
+    }
+}
+
 impl Index {
     /// Opens the last commit, or creates an empty index.
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Index> {
@@ -98,6 +112,7 @@ impl Index {
             has_unchecked_blobs: true,
             disk,
             failed_derivations: 0,
+            loading_steps: 0,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
         // Otherwise a failed page that cost no record leaves answers incomplete until upkeep runs.
@@ -107,6 +122,9 @@ impl Index {
             index.store.set_purpose(Purpose::Opening);
             _ = index.apply_findings(&Findings::default());
         }
+        // The others' first steps of upkeep should know of this one.
+        index.claim();
+        index.store.fetch_leaves();
         Ok(index)
     }
 
@@ -123,8 +141,9 @@ impl Index {
         self.give_up_refused_files();
         self.read_again();
         // Changes may follow each other with no upkeep between, as in a first download.
-        if self.must_drop_outlines() {
-            self.outline(outlining::Step::Drop);
+        self.free_memory();
+        if self.last.search_index.has_outlived_scanners() {
+            self.tidy_cache();
         }
         if self.lacks_planes() {
             self.derive_planes();
@@ -175,7 +194,7 @@ impl Index {
     /// Says whether it is still getting its first records. Meanwhile the process's other indexes
     /// have first call on the memory that its leaves don't need.
     pub fn set_loading(&self, is_loading: bool) {
-        self.store.set_loading(is_loading);
+        self.store.claim().set_loading(is_loading);
     }
 
     /// Has the upkeep that only makes search quick wait, rather than leave the disk fewer free `bytes`.
@@ -229,31 +248,7 @@ impl Index {
 
     /// Whether [`Index::maintain`] has anything to do.
     pub fn is_busy(&self) -> bool {
-        self.due_tasks().next().is_some()
-    }
-
-    /// Whether the next step of [`Index::maintain`] frees the outlines' memory, which can't wait.
-    pub fn must_drop_outlines(&self) -> bool {
-        !self.last.records.outlines.is_empty()
-            && self.outlining_step() == Some(outlining::Step::Drop)
-    }
-
-    /// Damage that no repair mends would otherwise keep it trying for ever.
-    fn may_derive(&self) -> bool {
-        self.failed_derivations < TRIES_OF_A_CHANGE && !self.last.is_damaged()
-    }
-
-    fn lacks_planes(&self) -> bool {
-        self.may_derive() && self.last.search_index.lacks_planes(&self.last.records, &*self.disk)
-    }
-
-    fn outlining_step(&self) -> Option<outlining::Step> {
-        let Snapshot { records, search_index, .. } = &self.last;
-        // Work on the leaves reads all the codes, and wants the memory for them.
-        let is_settled =
-            || !self.maintenance.has_work(search_index, records, || self.has_room_for_rebuild());
-        let step = outlining::next_step(records, &self.store, &*self.disk, is_settled);
-        step.filter(|&step| step == outlining::Step::Drop || self.may_derive())
+        self.due_tasks().next().is_some() || self.must_free_memory()
     }
 
     /// What is due, the most urgent first.
@@ -267,6 +262,7 @@ impl Index {
         let tasks = [
             (Task::Repair, records.is_damaged()),
             (Task::DerivePlanes, self.lacks_planes()),
+            (Task::TidyCache, search_index.has_outlived_scanners()),
             (Task::Outline, self.outlining_step().is_some()),
             (Task::Warm, store.is_cold()),
             (Task::ReviewCache, store.are_searches_paging()),
@@ -291,11 +287,17 @@ impl Index {
     /// Apart from damage, it changes no record.
     pub fn maintain(&mut self) -> Result<()> {
         // This needs no disk, so no task that is slow or keeps failing may come before it.
-        if self.must_drop_outlines() {
-            self.outline(outlining::Step::Drop);
+        if self.free_memory() {
             return Ok(());
         }
-        self.run_first_with_room(self.due_tasks())
+        let mut tasks = Vec::from_iter(self.due_tasks());
+        if self.loading_steps >= LOADING_STEPS_IN_A_ROW {
+            // The checks only load memory too, but they end.
+            tasks.sort_by_key(|&task| task.is_loading() || task == Task::Check);
+        }
+        let is_loading = tasks.first().is_some_and(|task| task.is_loading());
+        self.loading_steps = if is_loading { self.loading_steps + 1 } else { 0 };
+        self.run_first_with_room(tasks.into_iter())
     }
 
     fn run_first_with_room(&mut self, tasks: impl Iterator<Item = Task>) -> Result<()> {
@@ -340,15 +342,7 @@ impl Index {
             _ => task,
         };
         // A repair that leaves damage would otherwise take turns with the checks for ever.
-        self.has_unchecked_blobs |= !matches!(
-            task,
-            Task::Repair
-                | Task::DerivePlanes
-                | Task::Outline
-                | Task::Warm
-                | Task::ReviewCache
-                | Task::TidyCache
-        );
+        self.has_unchecked_blobs |= task != Task::Repair && !task.is_loading();
         let mut change = Transaction::new(&mut self.store, &mut self.last);
         let Transaction { store, draft, .. } = &mut change;
         match task {
@@ -373,7 +367,7 @@ impl Index {
             }
             Task::TidyCache => {
                 drop(change);
-                self.store.set_planed(self.last.search_index.planed_blobs());
+                self.tidy_cache();
                 return Ok(());
             }
             Task::Check => {
@@ -408,21 +402,6 @@ impl Index {
             }
         }
         change.commit_upkeep()
-    }
-
-    /// Nothing of them is stored, so they need no commit.
-    fn derive_planes(&mut self) {
-        let Snapshot { records, search_index, .. } = &mut self.last;
-        let has_grown = search_index.derive_planes(records, &*self.disk);
-        self.failed_derivations += usize::from(records.is_damaged());
-        if has_grown {
-            self.store.set_planed(search_index.planed_blobs());
-        }
-    }
-
-    pub(crate) fn outline(&mut self, step: outlining::Step) {
-        step.take(&mut self.last.records, &mut self.store, &*self.disk);
-        self.failed_derivations += usize::from(self.last.is_damaged());
     }
 
     /// Takes a step. A job that fails, or whose commit does, starts again.

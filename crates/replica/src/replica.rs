@@ -391,7 +391,7 @@ impl Replica {
     pub fn is_busy(&self) -> bool {
         // During a first download, each part would undo the upkeep done after the last.
         let worthwhile = self.note.manifest.is_some() || self.index.snapshot().is_damaged();
-        if worthwhile { self.index.is_busy() } else { self.index.must_drop_outlines() }
+        if worthwhile { self.index.is_busy() } else { self.index.must_free_memory() }
     }
 
     /// One short step of [`Index::maintain`].

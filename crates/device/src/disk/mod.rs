@@ -168,16 +168,12 @@ impl Disk for DeviceDisk {
         self.disk.free_names(dir)
     }
 
-    fn cache_bytes(&self) -> u64 {
-        self.disk.cache_bytes()
+    fn room(&self) -> Option<cellsync_host::Room> {
+        self.disk.room()
     }
 
-    fn heap_bytes(&self) -> u64 {
-        self.disk.heap_bytes()
-    }
-
-    fn offer_memory(&self, memory: &Arc<cellsync_host::AnonymousMemory>) {
-        self.disk.offer_memory(memory);
+    fn offer_memory(&self, memory: &Arc<cellsync_host::OfferedMemory>) -> bool {
+        self.disk.offer_memory(memory)
     }
 
     fn can_flush(&self, dir: &Path) -> bool {

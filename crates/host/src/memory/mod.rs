@@ -62,7 +62,8 @@ struct State {
     failing_reads: u32,
     locks: BTreeSet<PathBuf>,
     capacity: Option<u64>,
-    cache_bytes: u64,
+    memory_bytes: Option<u64>,
+    takes_offers: bool,
     is_uncached: bool,
     is_read_only: bool,
     names_need_room: bool,
@@ -159,7 +160,8 @@ impl MemoryDisk {
             failing_reads: 0,
             locks: BTreeSet::new(),
             capacity: None,
-            cache_bytes: u64::MAX,
+            memory_bytes: None,
+            takes_offers: false,
             is_uncached: false,
             is_read_only: false,
             names_need_room: false,
@@ -207,9 +209,14 @@ impl MemoryDisk {
         self.0.lock().capacity = bytes;
     }
 
-    /// Sets what [`Disk::cache_bytes`] says. Nothing is ever evicted.
-    pub fn set_cache_bytes(&self, bytes: u64) {
-        self.0.lock().cache_bytes = bytes;
+    /// Sets the size of its [`Disk::room`]. Nothing is ever evicted.
+    pub fn set_memory_bytes(&self, bytes: u64) {
+        self.0.lock().memory_bytes = Some(bytes);
+    }
+
+    /// Has it accept offered memory, as Linux does. It never takes any.
+    pub fn accept_offers(&self) {
+        self.0.lock().takes_offers = true;
     }
 
     /// Has every file say that none of it is in memory, as after a boot, or stops that.
@@ -362,8 +369,12 @@ impl Disk for MemoryDisk {
         Ok(state.most_names.saturating_sub(state.tree.name_count()) as u64)
     }
 
-    fn cache_bytes(&self) -> u64 {
-        self.0.lock().cache_bytes
+    fn room(&self) -> Option<crate::Room> {
+        Some(crate::Room::empty(Arc::as_ptr(&self.0).addr(), self.0.lock().memory_bytes?))
+    }
+
+    fn offer_memory(&self, _memory: &Arc<crate::OfferedMemory>) -> bool {
+        self.0.lock().takes_offers
     }
 
     fn lock(&self, dir: &Path) -> io::Result<Lock> {

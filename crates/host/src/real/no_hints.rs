@@ -45,6 +45,10 @@ pub fn current_core() -> Option<usize> {
     None
 }
 
+pub fn mappable_bytes() -> Option<u64> {
+    None
+}
+
 /// Unknown on this system.
 pub fn heap_bytes() -> Option<u64> {
     None

@@ -24,13 +24,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cellsync_host::{Advice, HUGE_PAGE_BYTES, paged_bytes, touch_offered_memory};
+use cellsync_host::{Advice, HUGE_PAGE_BYTES, fetch, paged_bytes, touch_offered_memory};
 use rustc_hash::FxHashSet;
 
 use super::Location;
-use super::claims::Claim;
 use super::kind::Stream;
 use super::segment_files::SegmentFiles;
+use crate::memory_budget::Claim;
 
 /// What searches read, the most valuable first. A search reads ten times as many pages of leaves
 /// as of codes, and ten times as many codes as texts.
@@ -40,16 +40,16 @@ const SEARCHED: [Stream; 7] = {
 };
 /// Positions in that list.
 const LEAVES_RANK: usize = 2;
-pub(super) const CODES_RANK: usize = 3;
+pub(crate) const CODES_RANK: usize = 3;
 const TEXTS_RANK: usize = 4;
 /// The rank of leaves that have planes, or that no search can reach yet. They come after all else.
 const UNREACHED_RANK: usize = SEARCHED.len();
 
 /// Bytes by rank.
-pub(super) type RankBytes = [u64; UNREACHED_RANK + 1];
+pub(crate) type RankBytes = [u64; UNREACHED_RANK + 1];
 
 /// Memory left out of the plan, for the program and for all that passes through.
-const SLACK_BYTES: u64 = 24 << 20;
+pub(crate) const SLACK_BYTES: u64 = 24 << 20;
 /// And beside that for the codes that searches read between two reviews, if they go by outlines.
 const FINALISTS_BYTES: u64 = 40 << 20;
 /// How much may pass through the cache between two reviews, when memory is tight.
@@ -59,7 +59,12 @@ const MOST_PAGED_BYTES: u64 = 40 << 20;
 /// With this much memory to spare, touching is not worth its time.
 const AMPLE_BYTES: u64 = 256 << 20;
 /// Codes count as being in memory if no more than about one in this many is left out.
-const CODES_LEFT_OUT_ONE_IN: usize = 32;
+const CODES_LEFT_OUT_ONE_IN: u64 = 32;
+
+/// Whether so many bytes of codes are that, of `all`.
+pub(crate) fn are_nearly_all_codes(bytes: u64, all: u64) -> bool {
+    all.saturating_sub(bytes) * CODES_LEFT_OUT_ONE_IN <= all
+}
 
 /// A huge page's worth of a segment file, or the rest of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +101,10 @@ impl Extent {
     fn touch(&self, segments: &SegmentFiles) -> bool {
         segments.file(self.segment).is_none_or(|file| file.touch(self.start..self.end))
     }
+}
+
+fn codes_among(extents: &[Extent]) -> impl Iterator<Item = &Extent> {
+    extents.iter().filter(|extent| extent.rank == CODES_RANK)
 }
 
 fn texts_among(extents: &[Extent]) -> impl Iterator<Item = &Extent> {
@@ -165,16 +174,15 @@ impl Plan {
     }
 
     fn holds_nearly_all_codes(&self) -> bool {
-        let codes = |extents: &[Extent]| extents.iter().filter(|it| it.rank == CODES_RANK).count();
-        codes(&self.left_out) * CODES_LEFT_OUT_ONE_IN <= codes(&self.extents)
+        let codes = |extents| codes_among(extents).map(Extent::len).sum::<u64>();
+        are_nearly_all_codes(codes(&self.extents), codes(&self.extents) + codes(&self.left_out))
     }
 
     /// Whether it has room for the codes, and more than a few of them are still `uncached`.
     fn awaits_codes(&self, uncached: impl Fn(&Extent) -> u64) -> bool {
-        let codes = || self.extents.iter().filter(|extent| extent.rank == CODES_RANK);
-        self.holds_nearly_all_codes()
-            && codes().map(uncached).sum::<u64>() * CODES_LEFT_OUT_ONE_IN as u64
-                > codes().map(Extent::len).sum()
+        let all = codes_among(&self.extents).map(Extent::len).sum();
+        let cached = || all - codes_among(&self.extents).map(uncached).sum::<u64>();
+        self.holds_nearly_all_codes() && !are_nearly_all_codes(cached(), all)
     }
 
     /// The least valuable first, since what is touched first is evicted first.
@@ -206,13 +214,10 @@ pub(super) struct Cache {
     pub planed: FxHashSet<(u32, u32)>,
     /// Whether memory is tight, and the writer has been at work since it last tidied.
     pub is_untidy: bool,
-    pub claim: Claim,
     /// Whether searches go by outlines of the codes.
     pub is_outlined: bool,
-    /// What other indexes needed more than this one does its codes, at the last review.
-    pub ahead_of_codes: u64,
     /// Whether the codes were on the disk at open, and are yet to be warmed.
-    pub awaits_codes: bool,
+    awaits_codes: bool,
     /// Tells searches whether it does, or the plan leaves many codes out.
     pub are_codes_on_disk: Arc<AtomicBool>,
     /// And whether it leaves out leaves that have planes.
@@ -225,26 +230,29 @@ impl Cache {
         &mut self,
         segments: &SegmentFiles,
         leaves: impl Iterator<Item = &'a Location>,
-        cache_bytes: impl FnOnce() -> u64,
+        claim: &Claim,
         are_searches_paging: bool,
     ) {
         let mut searched = self.searched_extents(segments, leaves);
         let is_planned = |extent: &Extent| !self.is_outlined || extent.rank < UNREACHED_RANK;
         let is_large = searched.iter().map(Extent::len).sum::<u64>() >= HUGE_PAGE_BYTES;
-        let limit = is_large.then(cache_bytes).filter(|&bytes| bytes < u64::MAX);
-        let set_aside = if self.is_outlined { FINALISTS_BYTES } else { 0 };
-        let limit = limit.map(|bytes| bytes.saturating_sub(set_aside));
         let mut unplanned = searched.split_off(searched.partition_point(is_planned));
-        let mut wanted = RankBytes::default();
-        searched.iter().for_each(|extent| wanted[extent.rank] += extent.len());
-        let ahead = limit.map(|_| self.claim.renew(wanted)).unwrap_or_default();
+        let bytes_of = |stream| segments.of(stream).map(|(_, size)| size).sum::<u64>();
+        claim.state(|needs| {
+            needs.first_bytes = SEARCHED[..LEAVES_RANK].iter().copied().map(bytes_of).sum();
+            (needs.code_bytes, needs.cached) = (bytes_of(Stream::Records), RankBytes::default());
+            searched.iter().for_each(|extent| needs.cached[extent.rank] += extent.len());
+        });
+        let (limit, ahead) = is_large.then(|| claim.cache()).flatten().unzip();
+        let set_aside = if self.is_outlined { FINALISTS_BYTES } else { 0 };
+        let (limit, ahead) =
+            (limit.map(|bytes| bytes.saturating_sub(set_aside)), ahead.unwrap_or_default());
         let old = std::mem::replace(&mut self.plan, Plan::new(searched, limit, ahead));
         self.plan.left_out.append(&mut unplanned);
         if self.is_outlined {
             self.plan.spare_bytes = Some(FINALISTS_BYTES);
         }
         self.plan.is_tight |= are_searches_paging || self.is_outlined;
-        self.ahead_of_codes = ahead[CODES_RANK];
         if self.sizes.is_none() && is_large {
             self.awaits_codes = self.plan.awaits_codes(|extent| extent.uncached_bytes(segments));
         }
@@ -306,6 +314,15 @@ impl Cache {
         self.cold = cold;
         self.tell_of_codes();
         self.watch_leaves(segments);
+    }
+
+    /// Starts loading the planned leaves.
+    pub fn fetch_leaves(&self, segments: &SegmentFiles) {
+        for extent in self.plan.extents.iter().filter(|extent| extent.rank == LEAVES_RANK) {
+            let bytes =
+                segments.file(extent.segment).map(|file| file.map(extent.start..extent.end));
+            bytes.into_iter().flatten().for_each(|bytes| fetch(&bytes));
+        }
     }
 
     fn tell_of_codes(&mut self) {

@@ -79,10 +79,6 @@ impl Folder {
     pub fn sync(&self) -> io::Result<()> {
         self.disk.sync_dir(&self.dir)
     }
-
-    pub fn cache_bytes(&self) -> u64 {
-        self.disk.cache_bytes()
-    }
 }
 
 /// Whether the disk gives a file's first `size` bytes.

@@ -5,7 +5,6 @@
 
 mod cache;
 mod check;
-mod claims;
 mod folder;
 mod garbage;
 mod journal;
@@ -30,7 +29,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Result;
 use crate::error::is_lack_of_room;
+use crate::memory_budget::Claim;
 use cache::Cache;
+pub(crate) use cache::{CODES_RANK, RankBytes, SLACK_BYTES, are_nearly_all_codes};
 pub(crate) use check::{Check, Trust};
 use folder::Folder;
 pub(crate) use garbage::Garbage;
@@ -171,6 +172,7 @@ pub(crate) struct BlobStore {
     /// The files that couldn't be read, for as long as the store is provisional.
     refused_files: BTreeSet<String>,
     cache: Cache,
+    claim: Claim,
 }
 
 impl BlobStore {
@@ -190,6 +192,7 @@ impl BlobStore {
         }
         let segments = SegmentFiles::open(folder.clone(), locations.values())?;
         Ok(BlobStore {
+            claim: Claim::new(disk.clone()),
             page_watch: PageWatch::new(&segments.lost_pages),
             segments,
             journal,

@@ -10,6 +10,7 @@ use super::garbage::{self, Garbage};
 use super::kind::Stream;
 use super::{BlobId, BlobStore, Location};
 use crate::Result;
+use crate::memory_budget::Claim;
 
 /// About the most that one step reads or writes.
 const STEP_BYTES: u64 = 4 << 20;
@@ -110,14 +111,29 @@ impl BlobStore {
     /// Finds out what should be in memory and is not.
     pub fn review_cache(&mut self, are_searches_paging: bool) {
         let leaves = self.locations.iter().filter(|(id, _)| Stream::of(id.kind) == Stream::Leaves);
-        let (leaves, limit) = (leaves.map(|(_, location)| location), || self.folder.cache_bytes());
-        self.cache.review(&self.segments, leaves, limit, are_searches_paging);
+        let leaves = leaves.map(|(_, location)| location);
+        self.cache.review(&self.segments, leaves, &self.claim, are_searches_paging);
     }
 
-    /// Says which blobs of the leaves searches no longer read, and frees their memory if it is wanted.
+    /// Its claim on the process's memory.
+    pub fn claim(&self) -> &Claim {
+        &self.claim
+    }
+
+    /// Asks the disk for the leaves in the order of their files, if they have room. The first search
+    /// reads them all, and would ask for each by itself.
+    pub fn fetch_leaves(&self) {
+        self.cache.fetch_leaves(&self.segments);
+    }
+
+    /// Says which blobs of the leaves searches no longer read.
     pub fn set_planed(&mut self, planed: impl Iterator<Item = BlobId>) {
         let locations = planed.filter_map(|id| self.locations.get(&id));
         self.cache.planed = locations.map(|it| (it.segment, it.offset)).collect();
+    }
+
+    /// Frees the memory of those if it is wanted, and queues the codes that then have room.
+    pub fn tidy_cache(&mut self) {
         self.review_cache(false);
         self.cache.tidy(&self.segments);
     }
@@ -128,31 +144,13 @@ impl BlobStore {
         self.review_cache(false);
     }
 
-    /// How large a page cache its codes need, with all that comes before them.
-    pub fn bytes_up_to_codes(&self) -> u64 {
-        self.cache.ahead_of_codes + self.bytes_of(Stream::Records)
-    }
-
-    /// What its texts and filters take.
-    pub fn payload_bytes(&self) -> u64 {
-        self.bytes_of(Stream::Texts) + self.bytes_of(Stream::Filters)
-    }
-
-    fn bytes_of(&self, stream: Stream) -> u64 {
-        self.segments.of(stream).map(|(_, size)| size).sum()
-    }
-
-    pub fn is_loading(&self) -> bool {
-        self.cache.claim.is_loading()
-    }
-
     /// Frees the memory of some blobs.
     pub fn evict(&self, ids: &[BlobId]) {
         let locations = ids.iter().filter_map(|id| self.locations.get(id));
         locations.for_each(|location| self.segments.advise(location, Advice::Cold));
     }
 
-    /// Whether upkeep may have pushed out what searches read, which [`BlobStore::set_planed`] mends.
+    /// Whether upkeep may have pushed out what searches read, which [`BlobStore::tidy_cache`] mends.
     pub fn is_cache_untidy(&self) -> bool {
         self.cache.is_untidy
     }
@@ -172,12 +170,7 @@ impl BlobStore {
         self.cache.is_starved()
     }
 
-    /// Whether the codes will be in memory once [`BlobStore::warm`] has loaded them.
-    pub fn awaits_codes(&self) -> bool {
-        self.cache.awaits_codes
-    }
-
-    /// Keeps saying whether it does, or memory lacks room for more than a few of the codes.
+    /// Keeps saying whether the codes are yet to be loaded, or memory lacks room for more than a few.
     pub fn are_codes_on_disk(&self) -> Arc<AtomicBool> {
         self.cache.are_codes_on_disk.clone()
     }
@@ -190,11 +183,6 @@ impl BlobStore {
             self.cache.first_unreached = first;
             self.review_cache(false);
         }
-    }
-
-    /// Says whether the index is still getting its first records, so that its codes give way to the others'.
-    pub fn set_loading(&self, is_loading: bool) {
-        self.cache.claim.set_loading(is_loading);
     }
 
     /// Notes that about `bytes` which searches don't need have passed through the page cache.

@@ -1,3 +1,5 @@
+mod budget;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -5,12 +7,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use cellsync_codec::{Key, Metric, Space};
-use cellsync_host::{AnonymousMemory, Disk, MemoryDisk, RealDisk, release};
+use cellsync_host::{AnonymousMemory, Disk, MemoryDisk, OfferedMemory, RealDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
-use super::{Memory, Step};
+use super::Step;
 use crate::records::Outlines;
 use crate::{Filter, Index, LeanSnapshot, Original, Query, Snapshot, search};
 
@@ -115,7 +117,7 @@ fn rows_that_come_or_go_after_the_outlines_are_found_or_not_before_and_after_tho
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 34_000, 1);
     let (mut index, disk) = settled(&space, &points[..3000]);
-    disk.set_cache_bytes(160 * MB);
+    disk.set_memory_bytes(200 * MB);
     index.outline(Step::Begin(4));
     add(&mut index, &points, 3000..points.len());
     let mut change = index.begin();
@@ -139,7 +141,7 @@ fn rows_that_come_or_go_after_the_outlines_are_found_or_not_before_and_after_tho
 
 fn has_whole_outlines(index: &Index) -> bool {
     let records = index.snapshot().records;
-    (0..records.end()).all(|row| records.outlines.confirm(row) == records.is_live(row))
+    (0..records.end()).all(|row| records.outlines.has(row) == records.is_live(row))
 }
 
 /// A search looks for each record whose outline has lost its start or its end, before any other has met the loss.
@@ -170,7 +172,7 @@ fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 2000, 1);
     let (mut index, disk) = settled(&space, &points[..1000]);
-    disk.set_cache_bytes(160 * MB);
+    disk.set_memory_bytes(200 * MB);
     index.outline(Step::Begin(4));
     for is_searched in [true, false] {
         let mut change = index.begin();
@@ -178,7 +180,8 @@ fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
         change.commit(&[]).unwrap();
         if is_searched {
             assert_eq!(right_hits(&index.snapshot(), &points[..10], None), 100);
-            assert!(!index.snapshot().records.outlines.cover(1000));
+            let outlines = index.snapshot().records.outlines;
+            assert!(!outlines.cover(1000) && outlines.get(0).is_none() && outlines.has(999));
         } else {
             add(&mut index, &points, 1000..2000);
         }
@@ -193,10 +196,11 @@ fn outlines_that_a_search_or_a_copy_finds_lost_are_derived_again() {
 fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hits() {
     let mut scratch = AnonymousMemory::zeroed(1 << 20);
     scratch.fill(1);
-    let scratch = Arc::new(scratch);
+    let scratch = Arc::new(OfferedMemory::from(scratch));
     RealDisk.offer_memory(&scratch);
-    release(&scratch);
-    let can_take = scratch.iter().filter(|&&byte| byte == 0).count() > scratch.len() / 2;
+    scratch.page_out();
+    let is_taken = |page: &usize| !scratch.piece(4096 * page..4096 * (page + 1)).is_whole();
+    let can_take = (0..256).filter(is_taken).count() > 128;
 
     let (space, folder) =
         (Space::new(DIM, Metric::Cosine, 1).unwrap(), tempfile::tempdir().unwrap());
@@ -207,10 +211,8 @@ fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hi
     let start = Instant::now();
     index.outline(Step::Begin(4));
     let snapshot = index.snapshot();
-    let rows = 0..snapshot.records.end();
-    let outlines = Vec::from_iter(rows.filter_map(|row| snapshot.records.outlines.get(row)));
     std::thread::scope(|scope| {
-        scope.spawn(|| outlines.iter().for_each(|outline| release(outline)));
+        scope.spawn(|| snapshot.records.outlines.page_out());
         for (number, point) in points.iter().enumerate().step_by(200) {
             assert_eq!(answer(&snapshot, point, None)[0].0, number.to_string());
         }
@@ -223,26 +225,6 @@ fn the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hi
 }
 
 #[test]
-fn a_change_drops_the_outlines_if_memory_is_short_and_upkeep_does_if_the_codes_fit() {
-    let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
-    let points = points(&space, 0.5, 1000, 1);
-    let (mut index, disk) = settled(&space, &points);
-    let is_outlined = |index: &Index| !index.snapshot().records.outlines.is_empty();
-    for (cache, are_kept) in [(160 * MB, true), (100 * MB, false)] {
-        index.outline(Step::Begin(4));
-        disk.set_cache_bytes(cache);
-        add(&mut index, &points, 0..1);
-        assert_eq!(is_outlined(&index), are_kept);
-    }
-    for (cache, are_kept) in [(160 * MB, true), (1000 * MB, false)] {
-        index.outline(Step::Begin(4));
-        disk.set_cache_bytes(cache);
-        settle(&mut index);
-        assert_eq!(is_outlined(&index), are_kept);
-    }
-}
-
-#[test]
 fn a_lean_snapshot_keeps_neither_outlines_nor_planes_and_finds_the_same_record() {
     let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
     let points = points(&space, 0.5, 21_000, 1);
@@ -251,10 +233,10 @@ fn a_lean_snapshot_keeps_neither_outlines_nor_planes_and_finds_the_same_record()
     let whole = index.snapshot();
     let covers = whole.search_index.part(&whole.records).branches.iter().flat_map(|it| &it.cover);
     let planes = Vec::from_iter(covers.map(|cover| Arc::downgrade(&cover.planes)));
-    assert!(!planes.is_empty() && whole.records.outlines.bytes() > 0);
+    assert!(!planes.is_empty() && !whole.records.outlines.is_empty());
     let lean = LeanSnapshot::from(whole);
     drop(index);
-    assert_eq!(lean.records.outlines.bytes(), 0);
+    assert!(lean.records.outlines.is_empty());
     assert!(planes.iter().all(|planes| planes.strong_count() == 0));
     assert_eq!(answer(&lean, &points[7], None)[0].0, "7");
 }
@@ -265,7 +247,7 @@ fn upkeep_drops_the_outlines_before_any_other_work_if_memory_is_short() {
     let (mut index, disk) = settled(&space, &points(&space, 0.5, 1000, 1));
     index.outline(Step::Begin(4));
     index.snapshot().records.note_damage();
-    disk.set_cache_bytes(100 * MB);
+    disk.set_memory_bytes(100 * MB);
     index.maintain().unwrap();
     assert!(index.snapshot().records.outlines.is_empty());
 }
@@ -319,16 +301,6 @@ fn damaged_codes_get_no_outlines_and_are_noted_even_if_they_have_them() {
         }
         assert!(index.snapshot().is_damaged());
     }
-}
-
-#[test]
-fn outlines_take_the_planes_that_fit_and_go_when_memory_gets_short_or_ample() {
-    let bytes = |planes: usize| 2 * MB * (15 + 48 * planes as u64);
-    let under = |cap, heap| Memory { cache: (cap - heap) * MB, heap: heap * MB, wanted: 1050 * MB };
-    let planes = [512, 750, 850, 1000, 1400].map(|cap| under(cap, 305).planes(bytes));
-    assert_eq!(planes, [None, Some(2), Some(3), Some(4), None]);
-    let kept = [820, 1000, 1400, 1600].map(|cap| under(cap, 305 + 414).keeps(bytes(4)));
-    assert_eq!(kept, [false, true, true, false]);
 }
 
 #[test]

@@ -38,7 +38,7 @@ use column::Column;
 pub(crate) use draft::Draft;
 use field_index::FieldIndex;
 use keys::{Entry, Keys};
-pub(crate) use outlines::Outlines;
+pub(crate) use outlines::{Outline, Outlines};
 pub use pages::mean_compression_saving;
 use pages::{Pages, STRIPE_ROWS};
 pub use stored::StoredRecord;

@@ -4,22 +4,24 @@
 //! wait for the disk. They are derived from checked codes, and a row's code never changes.
 //!
 //! Their memory is offered to the kernel, so that they can't get an app killed. Any page may turn to
-//! zeros at any moment. So each outline lies between two marks, which its reader looks at afterwards.
+//! zeros at any moment. So each outline lies between two marks, and is read through a copy.
 
 use std::fmt;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use cellsync_codec::{Outliner, Space};
-use cellsync_host::{AnonymousMemory, Disk, fetch_all, touch_offered_memory};
+use cellsync_host::{
+    AnonymousMemory, Disk, Instant, OfferedMemory, Piece, Word, fetch_all, touch_offered_memory,
+};
 use cellsync_kernels::prefetch_start;
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::pages::STRIPE_ROWS;
 use super::{FETCH_GAP_BYTES, Records, Row, set_bits};
 use crate::blob_store::{BlobId, BlobStore, kind};
+use crate::memory_budget::BURST;
 
 /// So many rows get their outlines in one step, and share some huge pages.
 const BLOCK_ROWS: Row = 32 * STRIPE_ROWS;
@@ -27,13 +29,7 @@ const BLOCK_ROWS: Row = 32 * STRIPE_ROWS;
 /// Searches read the codes of the newest rows, until those are so many.
 const LAGGING_ROWS: Row = 128;
 
-/// A block is derived again no sooner than this. While some process streams files, the kernel takes blocks
-/// as fast as they come, and each search would have upkeep read all the codes.
-const LEAST_AGE: Duration = Duration::from_secs(60);
-
 const MARK: u8 = 1;
-
-static PROCESS_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Immutable, and cheap to clone.
 #[derive(Clone, Default)]
@@ -50,27 +46,60 @@ pub(crate) struct Outlines {
 struct Block {
     /// For every 64 rows, a bit for each that has an outline, and how many earlier rows do.
     places: Box<[(u64, u32)]>,
-    memory: Arc<AnonymousMemory>,
-    /// Whether a page of it was found gone. Its rows are then scored in full, until it is derived again.
-    is_lost: AtomicBool,
+    memory: Arc<OfferedMemory>,
+    /// When the kernel accepted it, if it did.
+    offered_at: Option<Instant>,
+    /// Whether some of it was found gone. Those rows are scored in full, until it is derived again.
+    has_loss: AtomicBool,
 }
 
 impl Block {
-    fn new(live: &[u64], memory: AnonymousMemory, is_lost: bool) -> Block {
+    fn new(live: &[u64], memory: AnonymousMemory, has_loss: bool) -> Block {
         let mut count = 0;
         let place = |&word: &u64| {
             count += word.count_ones();
             (word, count - word.count_ones())
         };
-        let places = live.iter().map(place).collect();
-        PROCESS_BYTES.fetch_add(memory.len() as u64, Relaxed);
-        Block { places, memory: memory.into(), is_lost: is_lost.into() }
+        let (places, memory) = (live.iter().map(place).collect(), Arc::new(memory.into()));
+        Block { places, memory, offered_at: None, has_loss: has_loss.into() }
     }
 }
 
-impl Drop for Block {
-    fn drop(&mut self) {
-        PROCESS_BYTES.fetch_sub(self.memory.len() as u64, Relaxed);
+/// Where a row's outline lies.
+#[derive(Clone, Copy)]
+pub(crate) struct Outline<'a> {
+    marked: Piece<'a>,
+    has_loss: &'a AtomicBool,
+}
+
+impl<'a> Outline<'a> {
+    #[inline]
+    pub fn len(self) -> usize {
+        self.marked.bytes() - 2 * size_of_val(&MARK)
+    }
+
+    /// The words that have its first `bytes`, for prefetching.
+    #[inline]
+    pub fn head(self, bytes: usize) -> &'a [Word] {
+        self.marked.head(size_of_val(&MARK) + bytes)
+    }
+
+    /// Its first few bytes, which name its anchor, or zeros.
+    #[inline]
+    pub fn start(self) -> [u8; 7] {
+        let [_, start @ ..] = self.marked.first_word();
+        start
+    }
+
+    /// A `copy` of it in which at least the first `bytes` are right, unless it has gone.
+    #[inline]
+    pub fn read(self, bytes: usize, copy: &mut Vec<u8>) -> Option<&[u8]> {
+        copy.resize(self.marked.bytes(), 0);
+        if !self.marked.copy_to(&mut copy[..size_of_val(self.head(bytes))]) {
+            self.has_loss.store(true, Relaxed);
+            return None;
+        }
+        Some(&copy[size_of_val(&MARK)..][..self.len()])
     }
 }
 
@@ -85,14 +114,9 @@ impl Outlines {
         Outliner::outline_bytes(space, planes) + 2 * size_of_val(&MARK)
     }
 
-    /// The memory that those of all the process's indexes take.
-    pub fn process_bytes() -> u64 {
-        PROCESS_BYTES.load(Relaxed)
-    }
-
-    /// The memory that these take.
-    pub fn bytes(&self) -> u64 {
-        self.blocks.iter().map(|block| block.memory.len() as u64).sum()
+    /// Whether the kernel can take them all.
+    pub fn are_offered(&self) -> bool {
+        self.blocks.iter().all(|block| block.offered_at.is_some())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -105,43 +129,33 @@ impl Outlines {
     }
 
     fn first_lacking(&self) -> Row {
+        // While some process streams files, the kernel takes blocks as fast as they come, and each
+        // search would have upkeep read all the codes.
         let lost = self.blocks.iter().position(|block| {
-            block.is_lost.load(Relaxed) && !block.memory.was_offered_within(LEAST_AGE)
+            block.has_loss.load(Relaxed) && block.offered_at.is_none_or(|at| at.elapsed() >= BURST)
         });
         lost.map_or(self.end, |number| number as Row * BLOCK_ROWS)
     }
 
-    /// Whether few of the rows before `end` have none.
+    /// Whether few of the rows before `end` can lack one.
     pub fn cover(&self, end: Row) -> bool {
-        let lost = self.blocks.iter().filter(|block| block.is_lost.load(Relaxed)).count() as Row;
+        let lost = self.blocks.iter().filter(|block| block.has_loss.load(Relaxed)).count() as Row;
         !self.is_empty() && end - self.end + lost * BLOCK_ROWS <= end / 32
     }
 
-    /// Nothing that is read from it counts until [`Outlines::confirm`] has said so.
+    /// A row's, unless it is known to have gone. It touches none until its block has had a loss.
     #[inline]
-    pub fn get(&self, row: Row) -> Option<&[u8]> {
-        self.marked(row).map(|(block, range)| &block.memory[range.start + 1..range.end - 1])
-    }
-
-    /// Whether what has been read of a row's outline was sound.
-    #[inline]
-    pub fn confirm(&self, row: Row) -> bool {
-        self.marked(row).is_some_and(|(block, range)| {
-            let is_whole = block.memory.is_still_whole(range);
-            if !is_whole {
-                block.is_lost.store(true, Relaxed);
-            }
-            is_whole
-        })
-    }
-
-    /// Where a row's outline lies, with its marks.
-    #[inline]
-    fn marked(&self, row: Row) -> Option<(&Block, Range<usize>)> {
-        let (block, &(word, earlier)) = self.place(row)?;
+    pub fn get(&self, row: Row) -> Option<Outline<'_>> {
+        let (Block { memory, has_loss, .. }, &(word, earlier)) = self.place(row)?;
         let at = (earlier + (word & !(u64::MAX << (row % 64))).count_ones()) as usize;
-        let is_there = word >> (row % 64) & 1 == 1 && !block.is_lost.load(Relaxed);
-        is_there.then(|| (block, at * self.stride..(at + 1) * self.stride))
+        let range = (word >> (row % 64) & 1 == 1).then(|| at * self.stride..(at + 1) * self.stride);
+        let marked = memory.piece(range?);
+        (!has_loss.load(Relaxed) || marked.is_whole()).then_some(Outline { marked, has_loss })
+    }
+
+    /// Whether a row has one that is still there.
+    pub fn has(&self, row: Row) -> bool {
+        self.get(row).is_some_and(|outline| outline.marked.is_whole())
     }
 
     /// Starts loading what [`Outlines::get`] reads to find the row.
@@ -159,14 +173,20 @@ impl Outlines {
 
 #[cfg(test)]
 impl Outlines {
-    /// Has a `page` of the first block turn to zeros, as if the kernel had taken it.
+    /// Has a `page` of the first block turn to zeros, as if the kernel had taken it. Clones keep theirs.
     pub fn lose_page(&mut self, page: usize) {
         let block = &mut Arc::make_mut(&mut self.blocks)[0];
-        let mut memory = AnonymousMemory::zeroed(block.memory.len());
-        memory.copy_from_slice(&block.memory);
-        memory.chunks_mut(4096).nth(page).expect("it has that page").fill(0);
+        let mut memory = AnonymousMemory::zeroed(block.memory.bytes());
+        for (at, copy) in memory.chunks_mut(4096).enumerate().filter(|&(at, _)| at != page) {
+            _ = block.memory.piece(4096 * at..4096 * at + copy.len()).copy_to(copy);
+        }
         let live = Vec::from_iter(block.places.iter().map(|&(word, _)| word));
-        *block = Block::new(&live, memory, false).into();
+        *block = Block { offered_at: block.offered_at, ..Block::new(&live, memory, false) }.into();
+    }
+
+    /// Has the kernel take all that it can.
+    pub fn page_out(&self) {
+        self.blocks.iter().for_each(|block| block.memory.page_out());
     }
 }
 
@@ -181,25 +201,26 @@ impl Records {
     pub fn derive_outlines(&mut self, store: &BlobStore, disk: &dyn Disk) {
         // Otherwise each block that is derived again could push out the next.
         touch_offered_memory();
-        let first = self.outlines.first_lacking();
-        let number = first / BLOCK_ROWS;
+        let number = self.outlines.first_lacking() / BLOCK_ROWS;
         let rows = number * BLOCK_ROWS..self.end().min((number + 1) * BLOCK_ROWS);
-        let stripes = first / STRIPE_ROWS..rows.end.div_ceil(STRIPE_ROWS);
-        let ids = stripes.flat_map(|stripe| self.pages.blobs(stripe)).map(|(id, _)| id);
+        let word = |row: Row| self.live.len().min(row.div_ceil(64) as usize);
+        let words = &self.live[word(rows.start)..word(rows.end)];
+        let live = Vec::from_iter(set_bits(words.iter().copied()).map(|at| rows.start + at));
+        let lacking = live.iter().filter(|&&row| !self.outlines.has(row));
+        let stripes = Vec::from_iter(lacking.map(|row| row / STRIPE_ROWS).dedup());
+        let ids = stripes.iter().flat_map(|&stripe| self.pages.blobs(stripe)).map(|(id, _)| id);
         let has_codes = |id: &BlobId| ![kind::TEXTS, kind::FRAGMENT_TEXTS].contains(&id.kind);
         let ids = Vec::from_iter(ids.filter(has_codes));
         let blobs = Vec::from_iter(ids.iter().filter_map(|&id| store.blob(id)));
         fetch_all(blobs.iter().map(|blob| &blob.unchecked()[..]), FETCH_GAP_BYTES);
-        let block = self.outline(rows.clone(), first);
+        let (memory, has_loss) = self.outline(&live, &stripes);
+        let mut block = Block::new(words, memory, has_loss);
         // This comes last, since a page may fail as it is read.
         if !blobs.iter().all(|blob| blob.checked().is_some()) || self.is_damaged() {
             return self.note_damage();
         }
         store.evict(&ids);
-        // A copy of a lost block must not have to wait anew, or new rows could put it off for ever.
-        if !block.is_lost.load(Relaxed) {
-            disk.offer_memory(&block.memory);
-        }
+        block.offered_at = disk.offer_memory(&block.memory).then(Instant::now);
         let blocks = Arc::make_mut(&mut self.outlines.blocks);
         match blocks.get_mut(number as usize) {
             Some(former) => *former = block.into(),
@@ -208,30 +229,31 @@ impl Records {
         self.outlines.end = self.outlines.end.max(rows.end);
     }
 
-    /// It copies the outlines of the `rows` before `first`, and reads the codes of the others.
-    fn outline(&self, rows: Range<Row>, first: Row) -> Block {
+    /// The outlines of some `live` rows, from their codes in these `stripes`, and elsewhere from the
+    /// outlines that there are. Also returns whether any of those has gone meanwhile.
+    fn outline(&self, live: &[Row], stripes: &[u32]) -> (AnonymousMemory, bool) {
         let Outlines { planes, stride, .. } = self.outlines;
-        let word = |row: Row| self.live.len().min(row.div_ceil(64) as usize);
-        let words = &self.live[word(rows.start)..word(rows.end)];
-        let live = Vec::from_iter(set_bits(words.iter().copied()).map(|at| rows.start + at));
         let mut memory = AnonymousMemory::zeroed(live.len().max(1) * stride);
-        let piece = STRIPE_ROWS as usize;
+        let (piece, has_loss) = (STRIPE_ROWS as usize, AtomicBool::new(false));
         memory.par_chunks_mut(piece * stride).zip(live.par_chunks(piece)).for_each(
             |(bytes, rows)| {
                 let mut outliner = Outliner::new(self.anchors.space(), planes);
                 for (marked, &row) in bytes.chunks_mut(stride).zip(rows) {
+                    if self.outlines.get(row).is_some_and(|former| former.marked.copy_to(marked)) {
+                        continue;
+                    }
+                    marked.fill(0);
+                    if stripes.binary_search(&(row / STRIPE_ROWS)).is_err() {
+                        has_loss.store(true, Relaxed);
+                        continue;
+                    }
                     (marked[0], marked[stride - 1]) = (MARK, MARK);
                     let outline = &mut marked[1..stride - 1];
-                    if row >= first {
-                        // A blank outline leaves its row to be scored in full.
-                        _ = outliner.write(self.code(row).unwrap_or_default(), outline);
-                    } else if let Some(former) = self.outlines.get(row) {
-                        outline.copy_from_slice(former);
-                    }
+                    // A blank outline leaves its row to be scored in full.
+                    _ = outliner.write(self.code(row).unwrap_or_default(), outline);
                 }
             },
         );
-        let mut copied = live.iter().take_while(|&&row| row < first);
-        Block::new(words, memory, !copied.all(|&row| self.outlines.confirm(row)))
+        (memory, has_loss.into_inner())
     }
 }

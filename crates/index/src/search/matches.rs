@@ -9,7 +9,7 @@ use cellsync_kernels::{prefetch, prefetch_start};
 
 use super::rerank::{Scored, keep};
 use super::score::{Scoring, Share, Wanted, is_blank};
-use crate::records::Row;
+use crate::records::{Outline, Row};
 
 /// How many matches are screened together. Their places fit the nearest cache.
 const SCREENED_ROWS: usize = 512;
@@ -63,18 +63,19 @@ impl MatchTask<'_> {
             if is_outlined {
                 let heads =
                     places(batch, |row| outlines.prefetch_place(row), |row| outlines.get(row));
-                share.bytes += set_bounds(&mut screen, Screen::bound_by_outline, &heads, batch);
-                let unsound = batch.iter_mut().filter(|one| !outlines.confirm(one.row));
-                unsound.for_each(|one| one.bound = f32::NEG_INFINITY);
+                share.bytes += bound_outlines(&mut screen, &heads, batch, &mut share.copy);
                 continue;
             }
-            let codes =
-                places(batch, |row| part.records.prefetch_place(row), |row| part.records.code(row));
+            let codes = places(
+                batch,
+                |row| part.records.prefetch_place(row),
+                |row| part.records.code(row).unwrap_or_default(),
+            );
             share.bytes += part.watch(&mut share.paging, batch.len(), |is_paging| {
                 if is_paging {
                     fetch_all(codes.iter().copied(), 0);
                 }
-                set_bounds(&mut screen, Screen::bound, &codes, batch)
+                bound_codes(&mut screen, &codes, batch)
             });
         }
         self.score(share, take_likeliest(&mut matches, likeliest));
@@ -98,44 +99,67 @@ impl MatchTask<'_> {
     }
 }
 
-/// What `find` gives for each of the `matches`, or else no bytes.
-fn places<'a>(
-    matches: &[Screened],
-    prefetch: impl Fn(Row),
-    find: impl Fn(Row) -> Option<&'a [u8]>,
-) -> Vec<&'a [u8]> {
+/// What `find` gives for each of the `matches`.
+fn places<T>(matches: &[Screened], prefetch: impl Fn(Row), find: impl Fn(Row) -> T) -> Vec<T> {
     matches.iter().take(WAVE).for_each(|first| prefetch(first.row));
     Vec::from_iter(matches.iter().enumerate().map(|(at, one)| {
         matches.get(at + WAVE).inspect(|later| prefetch(later.row));
-        find(one.row).unwrap_or_default()
+        find(one.row)
     }))
 }
 
-/// Gives each of the `matches` the `bound` of its code or outline. Returns how many bytes of the `codes` it has read.
-fn set_bounds<'a>(
-    screen: &mut Screen<'a>,
-    bound: impl Fn(&mut Screen<'a>, &[u8]) -> f32,
-    codes: &[&[u8]],
-    matches: &mut [Screened],
-) -> usize {
-    let touch_wave = |start| codes.iter().skip(start).take(WAVE).for_each(|it| prefetch_start(it));
-    touch_wave(0);
+/// Gives each of the `matches` the bound of its code. Returns how many bytes of the `codes` it has read.
+fn bound_codes(screen: &mut Screen<'_>, codes: &[&[u8]], matches: &mut [Screened]) -> usize {
     let mut bytes = 0;
-    for (at, (one, code)) in matches.iter_mut().zip(codes).enumerate() {
-        if at % WAVE == 0 {
-            touch_wave(at + WAVE);
-        }
-        if let Some(later) = codes.get(at + HEADS_AHEAD) {
+    for (one, (code, later)) in matches.iter_mut().zip(in_waves(codes, prefetch_start)) {
+        if let Some(later) = later {
             prefetch(screen.head(later));
             screen.prefetch(later);
         }
         bytes += screen.head(code).len();
         // Scoring a blank code notes the damage.
         if !is_blank(screen.head(code)) {
-            one.bound = bound(screen, code);
+            one.bound = screen.bound(code);
         }
     }
     bytes
+}
+
+/// The same by the `outlines` that there are, each read through the `copy`.
+fn bound_outlines(
+    screen: &mut Screen<'_>,
+    outlines: &[Option<Outline<'_>>],
+    matches: &mut [Screened],
+    copy: &mut Vec<u8>,
+) -> usize {
+    let Some(any) = outlines.iter().flatten().next() else { return 0 };
+    copy.resize(any.len(), 0);
+    let (head, mut bytes) = (screen.head(copy).len(), 0);
+    let touch = |it: Option<Outline<'_>>| it.iter().for_each(|it| prefetch_start(it.head(0)));
+    for (one, (outline, later)) in matches.iter_mut().zip(in_waves(outlines, touch)) {
+        if let Some(later) = later.flatten() {
+            prefetch(later.head(head));
+            screen.prefetch(&later.start());
+        }
+        if let Some(outline) = outline.and_then(|outline| outline.read(head, copy)) {
+            one.bound = screen.bound_by_outline(outline);
+            bytes += head;
+        }
+    }
+    bytes
+}
+
+/// Each of the `items`, with the one whose head should be fetched next. It calls `touch` a wave ahead.
+#[inline]
+fn in_waves<T: Copy>(items: &[T], touch: impl Fn(T)) -> impl Iterator<Item = (T, Option<T>)> {
+    let touch_wave = move |start| items.iter().skip(start).take(WAVE).for_each(|&it| touch(it));
+    touch_wave(0);
+    items.iter().enumerate().map(move |(at, &item)| {
+        if at % WAVE == 0 {
+            touch_wave(at + WAVE);
+        }
+        (item, items.get(at + HEADS_AHEAD).copied())
+    })
 }
 
 /// Takes `count` of the `matches` with the lowest bounds, roughly, and rules them out where they were.

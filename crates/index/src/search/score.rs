@@ -9,7 +9,7 @@ use super::doubts::{self, Contender};
 use super::lookahead::Lookahead;
 use super::matches::Screened;
 use super::rerank::Scored;
-use crate::records::{Records, Row};
+use crate::records::{Outline, Records, Row};
 
 /// How many rows ahead of the one that is scored a code and its anchor are fetched.
 const CODES_AHEAD: usize = 6;
@@ -42,6 +42,13 @@ pub(super) struct Finalist {
     pub likely_from: f32,
 }
 
+/// What a row is scored by.
+#[derive(Clone, Copy)]
+enum Source<'a> {
+    Code(&'a [u8]),
+    Outline(Outline<'a>),
+}
+
 /// What rows are scored against.
 #[derive(Clone, Copy)]
 pub(super) struct Scoring<'a> {
@@ -59,7 +66,7 @@ impl<'a> Scoring<'a> {
     }
 
     #[inline]
-    fn outline(&self, one: &Wanted) -> Option<&'a [u8]> {
+    fn outline(&self, one: &Wanted) -> Option<Outline<'a>> {
         self.uses_outlines.then(|| self.records(one).outlines.get(one.row))?
     }
 
@@ -105,6 +112,8 @@ pub(super) struct Share {
     pub contenders: Vec<Contender>,
     /// A filter's matches that wait for a limit.
     pub screened: Vec<Screened>,
+    /// The outline that is being read.
+    pub copy: Vec<u8>,
 }
 
 impl Share {
@@ -138,7 +147,8 @@ impl Share {
     }
 
     fn score_live(&mut self, scoring: Scoring<'_>, rows: &[Wanted]) {
-        let Share { scorers, count, outlined, bytes, scored, finalists, contenders, .. } = self;
+        let Share { scorers, count, outlined, bytes, scored, finalists, contenders, copy, .. } =
+            self;
         let (records, limit) = (|one: &Wanted| scoring.records(one), scoring.limit);
         let rows = Lookahead::new(rows.iter(), |one| {
             let (records, word) = (records(one), one.row as usize / 64);
@@ -150,55 +160,70 @@ impl Share {
         });
         let live = rows.filter(|one| records(one).is_live(one.row));
         let codes = live.map(|one| match scoring.outline(one) {
-            Some(outline) => (one, outline, true),
-            None => (one, records(one).code(one.row).unwrap_or_default(), false),
+            Some(outline) => (one, Source::Outline(outline)),
+            None => (one, Source::Code(records(one).code(one.row).unwrap_or_default())),
         });
-        let mut codes = Lookahead::new(codes, |(_, code, _)| prefetch_start(code));
-        let load = |scorers: &[Scorer], &(one, code, _): &(&Wanted, &[u8], bool)| {
-            prefetch(code);
-            scorers[one.part as usize].prefetch(records(one).anchors(), code);
+        let mut codes = Lookahead::new(codes, |&(_, source)| match source {
+            Source::Code(code) => prefetch_start(code),
+            Source::Outline(outline) => prefetch_start(outline.head(0)),
+        });
+        let load = |scorers: &[Scorer], &(one, source): &(&Wanted, Source<'_>)| {
+            let (scorer, anchors) = (&scorers[one.part as usize], records(one).anchors());
+            match source {
+                Source::Code(code) => {
+                    prefetch(code);
+                    scorer.prefetch(anchors, code);
+                }
+                Source::Outline(outline) => {
+                    prefetch(outline.head(outline.len()));
+                    scorer.prefetch(anchors, &outline.start());
+                }
+            }
         };
         codes.upcoming(CODES_AHEAD).for_each(|first| load(scorers, first));
-        while let Some((one @ &Wanted { part, row, at_most }, code, is_outline)) = codes.next() {
+        while let Some((one @ &Wanted { part, row, at_most }, source)) = codes.next() {
             codes.peek(CODES_AHEAD - 1).inspect(|later| load(scorers, later));
-            *bytes += code.len();
             let (scorer, anchors) = (&mut scorers[part as usize], records(one).anchors());
-            if is_outline {
-                *outlined += 1;
-                let estimate = scorer.estimate(anchors, code);
-                let is_sound = records(one).outlines.confirm(row);
-                match estimate.filter(|_| is_sound) {
-                    Some(Estimate { distance, error })
-                        if distance - OUTLINE_MARGIN * error <= at_most =>
-                    {
-                        let margin = OUTLINE_MARGIN * error;
-                        if distance - margin <= limit {
-                            let wanted =
-                                Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };
-                            let likely_from = distance - LIKELY_ERRORS * error;
-                            finalists.push(Finalist {
-                                wanted,
-                                bound: distance - margin,
-                                likely_from,
-                            });
+            let code = match source {
+                Source::Code(code) => code,
+                Source::Outline(outline) => {
+                    *outlined += 1;
+                    *bytes += outline.len();
+                    let outline = outline.read(outline.len(), copy);
+                    match outline.and_then(|outline| scorer.estimate(anchors, outline)) {
+                        Some(Estimate { distance, error })
+                            if distance - OUTLINE_MARGIN * error <= at_most =>
+                        {
+                            let margin = OUTLINE_MARGIN * error;
+                            if distance - margin <= limit {
+                                let wanted =
+                                    Wanted { at_most: distance + SUSPECT_MARGINS * margin, ..*one };
+                                let likely_from = distance - LIKELY_ERRORS * error;
+                                finalists.push(Finalist {
+                                    wanted,
+                                    bound: distance - margin,
+                                    likely_from,
+                                });
+                            }
+                            let distance = distance + margin;
+                            scored.extend((distance <= limit).then_some(Scored {
+                                distance,
+                                part,
+                                row,
+                            }));
                         }
-                        let distance = distance + margin;
-                        scored.extend((distance <= limit).then_some(Scored {
-                            distance,
-                            part,
-                            row,
-                        }));
+                        // The outline has gone, or its anchor is damaged, which scoring it in full will show.
+                        _ => finalists.push(Finalist {
+                            wanted: *one,
+                            bound: f32::MIN,
+                            likely_from: f32::MIN,
+                        }),
                     }
-                    // The outline has gone, or its anchor is damaged, which scoring it in full will show.
-                    _ => finalists.push(Finalist {
-                        wanted: *one,
-                        bound: f32::MIN,
-                        likely_from: f32::MIN,
-                    }),
+                    continue;
                 }
-                continue;
-            }
+            };
             *count += 1;
+            *bytes += code.len();
             let distance = scorer.distance(anchors, code);
             let margin = match scoring.parts[part as usize].has_originals {
                 true => doubts::margin(scorer, anchors, code, distance),

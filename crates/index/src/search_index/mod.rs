@@ -5,17 +5,18 @@ mod maintenance;
 mod planes;
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use cellsync_codec::Space;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::maintenance::Maintenance;
+use self::planes::Elders;
 use crate::Result;
 use crate::blob_store::{Blob, BlobId, BlobStore};
 use crate::leaves::{Assignment, Totals, Tree};
-use crate::planes::{Centres, Planes};
+use crate::planes::Centres;
 use crate::records::{Records, Row};
 use crate::search::{Calibrated, Part, StopRule};
 
@@ -71,8 +72,7 @@ pub(crate) struct SearchIndex {
     generation: u64,
     /// What the last planes were centred on.
     centres: Option<Arc<Centres>>,
-    /// Planes that have been derived again, which an older snapshot may still keep in memory.
-    replaced: Vec<Weak<Planes>>,
+    elders: Elders,
 }
 
 /// How many rows have ever been added, plus how many have died. It only grows, so it serves as the index's clock.
@@ -100,7 +100,7 @@ impl SearchIndex {
             calibration,
             generation: 0,
             centres: None,
-            replaced: Vec::new(),
+            elders: Elders::default(),
         };
         index.tree.has_gaps |= index.tree.totals.rows < records.count();
         if index.tree.has_gaps || saved.is_some_and(|(totals, _)| totals != index.tree.totals) {

@@ -1,15 +1,15 @@
 //! When the branches' planes are derived.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use cellsync_host::Disk;
 use rayon::prelude::*;
 
 use super::SearchIndex;
 use crate::blob_store::BlobId;
 use crate::leaves::Branch;
+use crate::memory_budget::Claim;
 use crate::planes::{Centres, Cover, Planes, heap_bytes};
-use crate::records::{Outlines, Records};
+use crate::records::Records;
 
 /// A scan of fewer rows takes no time.
 const LEAST_ROWS: usize = 20_000;
@@ -17,34 +17,51 @@ const LEAST_ROWS: usize = 20_000;
 /// About how many rows get their planes in one step.
 const STEP_ROWS: usize = 250_000;
 
-/// Planes can't be evicted, so an index gets them only if they leave this much memory for all else,
-/// and half as much as the process's heap. That keeps a node's many replicas from filling it.
-const SPARED_BYTES: u64 = 160 << 20;
-
-/// Whether the heap may grow by the planes of so many `rows`. Outlines give way when memory gets
-/// short, so they count only against the next step.
-fn has_room_for(rows: usize, width: usize, disk: &dyn Disk) -> bool {
-    let [bytes, step] = [rows, rows.min(STEP_ROWS)].map(|rows| heap_bytes(width, rows) as u64);
-    let (cache, outlines) = (disk.cache_bytes(), Outlines::process_bytes());
-    let heap = disk.heap_bytes().saturating_sub(outlines);
-    cache.saturating_add(outlines) >= bytes + SPARED_BYTES.max((heap + bytes) / 2)
-        && cache >= step + SPARED_BYTES / 2
+/// What tells whether older snapshots still live.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Elders {
+    /// Planes that have been derived again, which those may keep in memory.
+    replaced: Vec<Weak<Planes>>,
+    /// Snapshots share this until a branch gets its first planes.
+    era: Arc<()>,
+    /// The earlier eras, whose snapshots scan leaves that this one doesn't.
+    scanners: Vec<Weak<()>>,
 }
 
 impl SearchIndex {
-    /// Whether [`SearchIndex::derive_planes`] has anything to do.
-    pub fn lacks_planes(&self, records: &Records, disk: &dyn Disk) -> bool {
-        !self.branches_due(records, disk).is_empty()
+    /// About how much memory all its planes take, whether or not it has them.
+    pub fn planes_bytes(&self) -> u64 {
+        let rows = self.tree.totals.rows;
+        if rows < LEAST_ROWS { 0 } else { heap_bytes(self.tree.width(), rows) as u64 }
     }
 
-    /// Derives the planes of a few branches, or notes their damage. Returns whether any had none before.
-    pub fn derive_planes(&mut self, records: &Records, disk: &dyn Disk) -> bool {
-        let (mut due, mut rows) = (self.branches_due(records, disk), 0);
+    pub fn has_planes(&self) -> bool {
+        self.tree.branches.iter().any(|branch| branch.cover.is_some())
+    }
+
+    /// Whether [`SearchIndex::derive_planes`] has anything to do.
+    pub fn lacks_planes(&self, records: &Records, claim: &Claim) -> bool {
+        !self.next_branches(records, claim).is_empty()
+    }
+
+    /// The few branches that are due and come first, if the budget has room for their planes.
+    fn next_branches(&self, records: &Records, claim: &Claim) -> Vec<usize> {
+        let (mut due, mut rows) = (self.branches_due(records), 0);
         due.retain(|&at| {
             let has_room = rows < STEP_ROWS;
-            rows += self.rows_of(&self.tree.branches[at]);
+            rows += if has_room { self.rows_of(&self.tree.branches[at]) } else { 0 };
             has_room
         });
+        let bytes = heap_bytes(self.tree.width(), rows) as u64;
+        if !due.is_empty() && !claim.may_derive_planes(bytes, self.has_planes()) {
+            due.clear();
+        }
+        due
+    }
+
+    /// Derives the planes of a few branches, or notes their damage.
+    pub fn derive_planes(&mut self, records: &Records, claim: &Claim) {
+        let due = self.next_branches(records, claim);
         let centres = self.centres(records);
         let branches = &self.tree.branches;
         let has_grown = due.iter().any(|&at| branches[at].cover.is_none());
@@ -52,9 +69,8 @@ impl SearchIndex {
             Planes::derive(&branch.leaves, centres.of(branch), records).map(Cover::new)
         };
         let derived: Vec<_> = due.par_iter().map(|&at| derive(&branches[at])).collect();
-        self.replaced.retain(|planes| planes.strong_count() > 0);
         let former = due.iter().filter_map(|&at| branches[at].cover.as_ref());
-        self.replaced.extend(former.map(|cover| Arc::downgrade(&cover.planes)));
+        let mut former = Vec::from_iter(former.map(|cover| Arc::downgrade(&cover.planes)));
         for (at, cover) in due.into_iter().zip(derived) {
             let is_intact = cover.is_some();
             self.tree.cover(at, cover);
@@ -62,29 +78,51 @@ impl SearchIndex {
                 records.note_damage();
             }
         }
-        has_grown
+        // The parts of a branch that has divided share its planes, until the last gets its own.
+        let covers = self.tree.branches.iter().filter_map(|branch| branch.cover.as_ref());
+        former.retain(|old| !covers.clone().any(|it| old.as_ptr() == Arc::as_ptr(&it.planes)));
+        let Elders { replaced, era, scanners } = &mut self.elders;
+        replaced.retain(|planes| planes.strong_count() > 0);
+        replaced.append(&mut former);
+        if has_grown {
+            scanners.retain(|era| era.strong_count() > 0);
+            scanners.push(Arc::downgrade(&std::mem::take(era)));
+        }
     }
 
     /// Leaves searches to scan the leaves.
     pub fn drop_planes(&mut self) {
         self.tree.uncover();
+        self.elders = Elders::default();
+    }
+
+    /// Whether the last snapshot that scans leaves which have planes by now has just gone.
+    pub fn has_outlived_scanners(&self) -> bool {
+        !self.elders.scanners.is_empty() && !self.has_scanners()
+    }
+
+    /// Forgets such snapshots once all have gone, and says whether they have.
+    pub fn outlive_scanners(&mut self) -> bool {
+        if !self.has_scanners() {
+            self.elders.scanners.clear();
+        }
+        self.elders.scanners.is_empty()
+    }
+
+    fn has_scanners(&self) -> bool {
+        self.elders.scanners.iter().any(|era| era.strong_count() > 0)
     }
 
     /// The positions of the branches whose planes are missing or far behind, or else of one whose planes are worn.
-    fn branches_due(&self, records: &Records, disk: &dyn Disk) -> Vec<usize> {
+    fn branches_due(&self, records: &Records) -> Vec<usize> {
         let branches = &self.tree.branches;
         if self.tree.totals.rows < LEAST_ROWS {
             return Vec::new();
         }
         let is_due = |branch: &Branch| Cover::is_due(branch.cover.as_ref(), &branch.leaves);
         let mut due = Vec::from_iter((0..branches.len()).filter(|&at| is_due(&branches[at])));
-        let bare = due.iter().map(|&at| &branches[at]).filter(|branch| branch.cover.is_none());
-        let rows = bare.map(|it| self.rows_of(it)).sum();
-        if rows > 0 && !has_room_for(rows, self.tree.width(), disk) {
-            due.retain(|&at| branches[at].cover.is_some());
-        }
         // Searches use the version before a download until it ends, so planes could come to take twice their memory.
-        let are_doubled = self.replaced.iter().any(|planes| planes.strong_count() > 0);
+        let are_doubled = self.elders.replaced.iter().any(|planes| planes.strong_count() > 0);
         if are_doubled && !records.are_codes_in_memory() {
             due.retain(|&at| branches[at].cover.is_none());
         }
@@ -106,8 +144,7 @@ impl SearchIndex {
 
     /// Those of the planes that there are, unless the index has doubled since they were chosen.
     fn centres(&mut self, records: &Records) -> Arc<Centres> {
-        let (tree, rows) = (&self.tree, self.tree.totals.rows);
-        let has_planes = tree.branches.iter().any(|branch| branch.cover.is_some());
+        let (tree, rows, has_planes) = (&self.tree, self.tree.totals.rows, self.has_planes());
         self.centres.take_if(|centres| !has_planes || rows > 2 * centres.rows);
         let choose = || Arc::new(Centres::choose(&tree.branches, records, rows));
         self.centres.get_or_insert_with(choose).clone()

@@ -12,8 +12,10 @@ use memmap2::MmapOptions;
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
+pub use super::memory_limits::{heap_bytes, mappable_bytes, reclaimable_bytes};
+
 // The bindings to some C libraries, such as Android's, lack these.
-const MADV_PAGEOUT: i32 = 21;
+pub const MADV_PAGEOUT: i32 = 21;
 const MADV_POPULATE_READ: i32 = 22;
 const MADV_COLLAPSE: i32 = 25;
 const SCHED_BATCH: i32 = 3;
@@ -159,83 +161,5 @@ pub fn loaded_bytes() -> Option<u64> {
         let mut usage: libc::rusage = std::mem::zeroed();
         libc::getrusage(RUSAGE_THREAD, &mut usage);
         Some(usage.ru_inblock as u64 * BLOCK_BYTES)
-    }
-}
-
-/// This process's anonymous resident memory, where the system tells it.
-pub fn heap_bytes() -> Option<u64> {
-    kilobytes("/proc/self/status", "RssAnon:")
-}
-
-const GROUPS: &str = "/sys/fs/cgroup";
-
-/// A control group of version 1 that has no limit gives more than this.
-const NO_LIMIT: u64 = 1 << 62;
-
-/// How much this process can keep in the page cache, within the machine and its control groups.
-pub fn cache_bytes() -> Option<u64> {
-    let heap = heap_bytes()?;
-    let available = kilobytes("/proc/meminfo", "MemAvailable:")?;
-    // The kernel counts offered memory as available, but files would push it out.
-    let available = available.saturating_sub(crate::anonymous::offered_bytes());
-    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let rooms = groups.lines().filter_map(|line| group_room(Path::new(GROUPS), line, heap));
-    Some(rooms.fold(available, u64::min))
-}
-
-/// The least that heaps leave of a memory limit, on or above the group that a line of `/proc/self/cgroup` names.
-/// Other processes' count too. A group's total lags, so it is taken to be at least this one's `heap`.
-fn group_room(root: &Path, line: &str, heap: u64) -> Option<u64> {
-    let (root, file, label, group) = match line.split_once(':')?.1.split_once(":/")? {
-        ("", group) => (root.into(), "memory.max", "anon ", group),
-        ("memory", group) => (root.join("memory"), "memory.limit_in_bytes", "total_rss ", group),
-        _ => return None,
-    };
-    let room = |group: &Path| {
-        let folder = root.join(group);
-        let limit = number(folder.join(file), "").filter(|&limit| limit < NO_LIMIT)?;
-        let heaps = number(folder.join("memory.stat"), label).unwrap_or(0);
-        Some(limit.saturating_sub(heaps.max(heap)))
-    };
-    Path::new(group).ancestors().filter_map(room).min()
-}
-
-fn kilobytes(path: &str, label: &str) -> Option<u64> {
-    Some(number(path, label)? << 10)
-}
-
-/// The number after the first `label` that starts a line of a file.
-fn number(path: impl AsRef<Path>, label: &str) -> Option<u64> {
-    let text = fs::read_to_string(path).ok()?;
-    let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
-    rest.trim_end_matches("kB").trim().parse().ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_group_s_room_is_its_tightest_limit_less_the_heaps_of_all_its_processes() {
-        let kinds = [
-            ("0::/", "", "memory.max", "anon", "max"),
-            ("4:memory:/", "memory", "memory.limit_in_bytes", "total_rss", "9223372036854710272"),
-        ];
-        for (line, folder, file, label, none) in kinds {
-            let root = tempfile::tempdir().unwrap();
-            for (group, limit, heaps) in [("", none, 5000), ("a", "1000", 900), ("a/b", "800", 300)]
-            {
-                let group = root.path().join(folder).join(group);
-                fs::create_dir_all(&group).unwrap();
-                fs::write(group.join(file), format!("{limit}\n")).unwrap();
-                let stat = format!("{label}_huge 7\n{label} {heaps}\n");
-                fs::write(group.join("memory.stat"), stat).unwrap();
-            }
-            let room = |group, heap| group_room(root.path(), &format!("{line}{group}"), heap);
-            assert_eq!(
-                [room("a/b", 300), room("a/b", 750), room("", 300)],
-                [Some(100), Some(50), None]
-            );
-        }
     }
 }

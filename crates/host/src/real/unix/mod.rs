@@ -7,6 +7,8 @@ pub mod hints;
 mod flush;
 mod lock;
 mod mapping;
+#[cfg(any(target_os = "linux", target_os = "android"))]
+mod memory_limits;
 #[cfg(any(test, not(any(target_os = "linux", target_os = "android"))))]
 mod page_faults;
 

@@ -7,7 +7,7 @@ pub const COUNTS_DISK_READS: bool = false;
 
 pub fn page_out(_: &[u8]) {}
 
-pub fn cache_bytes() -> Option<u64> {
+pub fn reclaimable_bytes() -> Option<u64> {
     None
 }
 

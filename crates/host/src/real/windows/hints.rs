@@ -51,7 +51,7 @@ pub fn page_out(bytes: &[u8]) {
 pub fn watch_reads(_: &[u8], _: bool) {}
 
 /// How much this process can keep in memory: what is available, and the mapped pages that it has.
-pub fn cache_bytes() -> Option<u64> {
+pub fn reclaimable_bytes() -> Option<u64> {
     let mut status =
         MEMORYSTATUSEX { dwLength: size_of::<MEMORYSTATUSEX>() as u32, ..Default::default() };
     // SAFETY: the status says how long it is.

@@ -1,6 +1,6 @@
 # Outlines
 
-This follows [full codes under a memory cap](codes-under-a-cap.md), and [the profile](where-a-searchs-time-goes.md).
+This follows [full codes under a memory cap](codes-under-a-cap.md), and [the profile](where-a-searchs-time-goes.md). [One budget](memory-budget.md) has since replaced the rules for when they begin and go, and a loss now costs only its page.
 
 ## Problem
 

@@ -16,11 +16,11 @@ use super::Step;
 use crate::records::Outlines;
 use crate::{Filter, Index, LeanSnapshot, Original, Query, Snapshot, search};
 
-const DIM: usize = 128;
+pub const DIM: usize = 128;
 const MB: u64 = 1_000_000;
 
 /// Points in twenty clusters, with a common `offset` and lengths that vary.
-fn points(space: &Space, offset: f32, count: usize, seed: u64) -> Vec<Vec<f32>> {
+pub fn points(space: &Space, offset: f32, count: usize, seed: u64) -> Vec<Vec<f32>> {
     let normal = |random: &mut ChaCha8Rng| [(); DIM].map(|()| random.sample(StandardNormal));
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let centres: [[f32; DIM]; 20] = std::array::from_fn(|_| normal(&mut random));
@@ -52,7 +52,7 @@ fn settle(index: &mut Index) {
     }
 }
 
-fn settled(space: &Space, points: &[Vec<f32>]) -> (Index, Arc<MemoryDisk>) {
+pub fn settled(space: &Space, points: &[Vec<f32>]) -> (Index, Arc<MemoryDisk>) {
     let disk = MemoryDisk::new(1);
     let mut index = Index::open(disk.clone(), Path::new("/index"), space.clone()).unwrap();
     add(&mut index, points, 0..points.len());

@@ -150,3 +150,29 @@ impl SearchIndex {
         self.centres.get_or_insert_with(choose).clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use cellsync_codec::{Metric, Space};
+
+    use super::*;
+    use crate::Snapshot;
+    use crate::outlining::tests::{DIM, points, settled};
+
+    #[test]
+    fn a_branch_that_shares_its_planes_with_another_gets_new_ones_each_time_they_are_worn() {
+        let space = Space::new(DIM, Metric::Cosine, 1).unwrap();
+        let (index, disk) = settled(&space, &points(&space, 0.5, 21_000, 1));
+        let Snapshot { records, mut search_index, .. } = index.snapshot();
+        let (claim, part) = (Claim::new(disk), search_index.tree.branches[0].clone());
+        drop(index);
+        Arc::make_mut(&mut search_index.tree.branches).insert(0, part);
+        for _ in 0..2 {
+            let branch = Arc::make_mut(&mut Arc::make_mut(&mut search_index.tree.branches)[0]);
+            branch.cover.as_mut().unwrap().is_worn = true;
+            assert!(search_index.lacks_planes(&records, &claim));
+            search_index.derive_planes(&records, &claim);
+            assert!(!search_index.lacks_planes(&records, &claim));
+        }
+    }
+}

@@ -77,7 +77,7 @@ async fn regions_that_share_a_cap_get_outlines_together_and_come_to_rest_under_a
 
 #[tokio::test(start_paused = true)]
 async fn offered_outlines_outlast_bursts_either_way_but_not_a_lasting_change() {
-    let (mut index, disk) = settled(&space(), &points(&space(), 0.5, 1000, 1));
+    let (mut index, disk) = settled(&space(), &points(&space(), 0.5, 3000, 1));
     disk.accept_offers();
     for passing in [50 * MB, 1000 * MB] {
         disk.set_memory_bytes(200 * MB);

@@ -166,8 +166,7 @@ fn leaves_are_let_go_only_when_no_snapshot_without_their_planes_is_left() {
 
 #[cfg(target_os = "linux")]
 #[test]
-#[allow(clippy::disallowed_methods, reason = "it waits for a real disk")]
-fn an_open_alone_has_the_disk_read_all_the_leaves() {
+fn an_open_asks_the_disk_for_all_the_leaves() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Index::open(Arc::new(RealDisk), folder.path(), space()).unwrap();
     add(&mut open(), &points(&space(), 0.5, 21_000, 1), 0..21_000);
@@ -177,10 +176,10 @@ fn an_open_alone_has_the_disk_read_all_the_leaves() {
         (0..file.size().unwrap(), file)
     }));
     leaves.iter().for_each(|(all, file)| file.advise(all.clone(), cellsync_host::Advice::Cold));
-    let (_index, start) = (open(), Instant::now());
+    let _index = open();
     assert!(!leaves.is_empty());
-    while leaves.iter().any(|(all, file)| file.uncached_bytes(all.clone()) > 0) {
-        assert!(start.elapsed() < Duration::from_secs(120), "they are not being read");
-        std::thread::sleep(Duration::from_millis(10));
+    for (all, file) in leaves {
+        let bytes = file.map(all).unwrap();
+        assert!(!cellsync_host::Paging::default().watch_ahead(|| cellsync_host::fetch(&bytes)));
     }
 }

@@ -88,6 +88,7 @@ async fn offered_outlines_outlast_bursts_either_way_but_not_a_lasting_change() {
                 disk.set_memory_bytes(bytes);
                 assert!(!index.is_busy());
                 advance(Duration::from_secs(seconds)).await;
+                assert!(!index.is_busy());
             }
         }
         advance(BURST).await;

@@ -17,7 +17,7 @@ Each figure is of 40 searches, in one run on a busy Xeon VM. The 151,000 records
 
 Counting searches in place of time was not built. A number that suits a camera would leave a technician without outlines for days.
 
-**Tests.** `a_group_s_room_is_its_tightest_limit_less_the_heaps_of_all_its_processes`, and the end of `the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hits`.
+**Tests.** The tests of `memory_limits.rs`, and the end of `the_kernel_can_take_the_outlines_from_under_a_search_which_still_finds_its_hits`.
 `tests/faults/index/upkeep_spins_beside_another_process_under_the_cap.py` does both in a real memory cgroup, by hand.
 
 **Cost.** Outlines that are lost in their first minute stay lost until it ends. Under a cap, each look at the memory reads one more small file. Beside a stream, a tablet that is searched still reads all its codes once a minute.

@@ -9,6 +9,7 @@ Right: the tablet has a whole version, old or new. With CONTROL=1 it makes no ca
 
 import shutil
 import subprocess
+import time
 from functools import partial
 
 import numpy as np
@@ -39,7 +40,9 @@ def main(rig, _):
         # They fill the disk to its last few pages, so upkeep's timing decides about the last calls.
         saved = sum(len(some) for some in own if status_of(partial(tablet.add, some)) == 200)
         assert CONTROL or saved > 0.8 * CAPTURES, saved
-        tablet.settle()
+        # Upkeep takes its room too, but stays busy if its last flush doesn't fit.
+        for _ in range(50):
+            time.sleep(0.2 * tablet.status()["busy"])
         answers = [status_of(lambda: tablet.sync(60)) for _ in range(2)]
         tablet.restart()
         answers.append(status_of(lambda: tablet.sync(60)))

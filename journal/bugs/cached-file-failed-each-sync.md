@@ -9,3 +9,5 @@
 **Fix.** If the cloud itself rejects the question, the tablet keeps its copy and stops asking.
 
 **Test.** `files/wanting_a_cached_file_fails_each_sync_of_files.py`.
+
+**Cost.** A tablet whose cloud refuses the question never learns that the office has deleted such a file.

@@ -16,4 +16,4 @@
 
 **What is left.** Another node that remembers a region's slot from before its damage can still follow the new one, if it takes the region over. That is from reading.
 
-**Cost.** One more read for an update that follows an entry of over 16 KiB.
+**Cost.** One more read for an update that follows an entry of over 16 KiB. A read that meets the race reads the log twice.

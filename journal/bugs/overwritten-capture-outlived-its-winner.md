@@ -9,3 +9,5 @@
 **Fix.** In such a region the add is live again at once. The next comparison ends it if its winner has survived.
 
 **Test.** `writes/overwritten_capture_stays_hidden_after_its_winner_is_lost.py`.
+
+**Cost.** After a restore that kept the winner, the loser is found again until that comparison.

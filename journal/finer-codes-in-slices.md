@@ -62,7 +62,7 @@ But bits are taken at a loss of 0.025, or 0.035, and the promise allows 0.05. A 
 | The records that matter first | Along weak directions or behind hidden hits, all do. It works for a rare hard kind, which no trial sees, so an operator's request replaces those codes in its first version. |
 | A search that marks coarse codes down | True hits among them are then lost, so recall is about the share that is done. Tablets of 0.5.0 would not do it. |
 | Slices with no pause | They need no room for a second copy, but a sync that ends among them has low recall, and deletes wait as long. |
-| Deletes ahead of every long download | It gives up whole versions in plain use, where a tablet [without room](bugs/growth-stopped-deletes.md) has no other way. |
+| Deletes ahead of every long download | It gives up whole versions, as [a trial for full disks](bugs/open-growth-stops-deletes.md) showed. |
 | Refining codes in place | It costs a fifth of the bytes, but needs a new format. |
 | **Slices only while recall holds** | It adds one comparison to the trial, and removes the passes that a rollback began again. |
 

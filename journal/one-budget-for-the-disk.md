@@ -12,7 +12,7 @@ Syncs, first downloads, bundles, upkeep and files each had a check of their own,
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
 | Half of which space | Of what would be free without all replicas and files | Half for each claimant, as before. Three regions and the files would leave captures a sixteenth. |
-| A delete behind growth | [It is fetched alone](bugs/growth-stopped-deletes.md). For receipts and small changes, a region with a version may borrow an eighth of the captures' room. The replica's note keeps the size at which it began to borrow. | Lending the room to any step that removes a record. A region with one delete in each step would fill the disk as before. A loan counted in memory would be granted again at each start. Lending only to steps with deletes saves nothing, since the inserts before a delete must be taken with it. |
+| A delete behind growth | A region with a version may borrow an eighth of the captures' room. The replica's note keeps the size at which it began to borrow. | Lending the room to any step that removes a record. A region with one delete in each step would fill the disk as before. A loan counted in memory would be granted again at each start. Lending only to steps with deletes saves nothing, since the inserts before a delete must be taken with it. |
 | A step's size | Twice its bytes if that plainly fits. Otherwise a sample is put in an index in memory. | The table's mean record size. Payloads take from a twentieth to twice their bytes on the disk, so it would refuse regions that fit and admit others that don't. The ratio of the records that the tablet has says nothing of new payloads. |
 | A pack that may not fit | A comparison with the newest version | Judging the pack when it has arrived, which is too late. Also, the cloud's packs lead through every version, so an import that was deleted again would block the way for good. |
 | A change that doesn't fit beside the old index | It is refused, and the tablet keeps its version. | Giving the version up, which was built first: see below. Keeping it through several commits, as searches would name a version that they don't cover. |
@@ -28,6 +28,6 @@ Syncs, first downloads, bundles, upkeep and files each had a check of their own,
 
 ## What stays
 
-- A tablet whose region has outgrown its loan gets only deletes until there is room. It says so in every sync and in the fleet's status.
+- A tablet whose region has outgrown its loan gets no later delete until there is room. It says so in every sync and in the fleet's status.
 - A refusal is remembered only while the device is open. An app that starts for each sync pays for the plan each time.
 - Nothing can foresee captures that become much larger after photos have taken their share.

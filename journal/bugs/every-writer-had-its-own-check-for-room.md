@@ -18,4 +18,4 @@
 
 **Test.** `crates/field/tests/field/files/small_disks.rs`, which has random histories too, and these in `tests/faults/tablet`: `shared_captures_fill_the_disk_and_own_ones_are_refused.py`, `abandoned_download_keeps_the_disk_full.py`, `new_codes_need_three_copies_and_stop_deletes.py`, `seeding_fills_the_disk_and_captures_are_refused.py`, `cache_of_files_keeps_deletes_from_a_tablet.py`, `files_leave_too_little_room_for_captures.py` and `thumbnails_take_every_inode_and_captures_are_refused.py`.
 
-**Cost.** A growing region stops about 100 MB before the disk is full, and [only its deletes](growth-stopped-deletes.md) go on. On a tight disk a large pack becomes a comparison, which takes a sample of up to 1,000 records. New vectors for every record need room for the old index, the download and the new index together. A replica's note is a few bytes longer, which 0.5.0 ignores.
+**Cost.** A growing region stops about 100 MB before the disk is full, and later deletes wait with it. On a tight disk a large pack becomes a comparison, which takes a sample of up to 1,000 records. New vectors for every record need room for the old index, the download and the new index together. A replica's note is a few bytes longer, which 0.5.0 ignores.

@@ -49,7 +49,6 @@ pub enum Kind {
     Proof = 29,
     Doubts = 30,
     DoubtsReply = 31,
-    DeletesPage = 32,
 }
 
 impl Kind {

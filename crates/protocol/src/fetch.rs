@@ -91,15 +91,6 @@ pub enum Resource {
         /// By rising cell.
         picks: Vec<Pick>,
     },
-    /// A [`crate::DeletesPage`] of the newest version.
-    Deletes {
-        /// The device has the deletes up to this one.
-        since: Held,
-        /// The head that the device has heard of, so that a cache gives it no earlier page.
-        head: u64,
-        /// The page's lowest key.
-        start: Key,
-    },
 }
 message!(Resource);
 
@@ -143,10 +134,7 @@ impl Resource {
     /// The version that it is a part of. A pack and receipts span several.
     pub fn version(&self) -> Option<u64> {
         match *self {
-            Resource::Pack(_)
-            | Resource::Receipts { .. }
-            | Resource::ReceiptsV2 { .. }
-            | Resource::Deletes { .. } => None,
+            Resource::Pack(_) | Resource::Receipts { .. } | Resource::ReceiptsV2 { .. } => None,
             Resource::Table { version }
             | Resource::Anchors { version, .. }
             | Resource::Members { version, .. }

@@ -8,7 +8,6 @@
 mod cell_list;
 mod collection;
 mod deferred;
-mod deletes;
 mod envelope;
 mod export;
 mod fetch;
@@ -32,7 +31,6 @@ pub use collection::{
     check_payload, split_capture_id,
 };
 pub use deferred::Deferred;
-pub use deletes::{DeletesPage, MAX_PAGE_KEYS, PageKeys};
 pub use envelope::{
     FORMAT, HEADER_BYTES, Kind, Message, WireError, appended, open, seal, sealed_len, unseal,
 };

@@ -1,6 +1,5 @@
 //! Serving what is published: downloads to devices, and records as given to the back office.
 
-mod deletes;
 mod keyed;
 mod receipts;
 mod sketches;
@@ -38,9 +37,6 @@ impl Publication {
             }
             Resource::ReceiptsV2 { after, through } => {
                 return self.receipt_page(device, after, through).await;
-            }
-            Resource::Deletes { since, head, start } => {
-                return Box::pin(self.deletes_page(since, head, start)).await;
             }
             _ => resource.version().expect("every other resource has one"),
         };

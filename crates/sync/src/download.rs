@@ -1,6 +1,5 @@
 //! Polling a region, and taking the step that the cloud names.
 
-mod deletes;
 mod seeding;
 
 use std::collections::BTreeMap;
@@ -184,10 +183,6 @@ impl<T: Tablet> Syncer<T> {
             && let Some(order) = self.order_after(region, failure, began, first, budget).await
         {
             outcome = self.obey(&mut turn, region, order).await.map(|()| Outcome::default());
-        }
-        if matches!(&outcome, Err(Failure::Local(error)) if T::Region::is_lack_of_room(error)) {
-            // The lack of room is what there is to report, and the next turn goes on from here.
-            _ = Box::pin(self.fetch_later_deletes(&mut turn, region)).await;
         }
         self.conclude(turn.lane(), Activity::Download(region.name().clone()), &outcome);
         // Receipts may have confirmed what an upload was failing to.
@@ -543,9 +538,6 @@ impl<T: Tablet> Syncer<T> {
                     region.note_mode(reply.next_round_ms.is_some());
                 }
                 self.note_receipts(region, reply);
-                if let Next::Step(_) = reply.next {
-                    self.heads.lock().insert(region.name().clone(), reply.head);
-                }
                 let next_round = reply.next_round_ms.map(|ms| Duration::from_millis(ms.into()));
                 if self.rounds.lock().learn(region.name(), next_round) {
                     self.tablet.upload_is_due().notify_one();

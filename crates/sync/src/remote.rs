@@ -1,18 +1,14 @@
 //! The cloud, as the source of a region's downloads.
 
 use cellsync_host::Host;
-use cellsync_protocol::{Digest, Message, Resource, WireError, open, routes, seal};
+use cellsync_protocol::{Digest, Resource, routes, seal};
 use cellsync_replica::{Error, Result, Sink, Source};
 use http::StatusCode;
-use serde::de::DeserializeOwned;
 
 use crate::Region;
 use crate::budget::Budget;
 use crate::failure::{Attempt, Failure};
 use crate::link::{Link, Purpose, Request};
-
-/// The most that a resource may take which is read into memory.
-const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// A region's resources in the cloud.
 pub struct Remote<'a, R> {
@@ -34,18 +30,6 @@ impl<R: Region> Remote<'_, R> {
         let path = routes::fetch_at_most(self.region.name(), offset, limit);
         let nonce = Some(hex::encode(self.host.random::<8>()));
         Request { limit, nonce, ..Request::post(Purpose::Download, path, body, self.budget) }
-    }
-
-    /// A short resource, which takes no room on the disk.
-    pub async fn message<M: Message + DeserializeOwned>(&self, resource: &Resource) -> Attempt<M> {
-        let mut bytes = Vec::new();
-        let read = self.link.download(self.fetch(resource, 0), |more| {
-            bytes.extend_from_slice(more);
-            let is_short = bytes.len() <= MAX_MESSAGE_BYTES;
-            if is_short { Ok(()) } else { Err(WireError::Malformed("it is too long").into()) }
-        });
-        read.await?;
-        Ok(open(&bytes)?)
     }
 
     /// The inner error is the sink's own, which must reach the caller as it is.

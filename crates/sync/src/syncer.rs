@@ -123,8 +123,6 @@ pub struct Syncer<T: Tablet> {
     pub(crate) unserved: Mutex<BTreeSet<Arc<str>>>,
     /// By region, the head that the cloud had when the device last began to catch up.
     pub(crate) goals: Mutex<BTreeMap<Arc<str>, u64>>,
-    /// By region, the head that a poll last named with a step.
-    pub(crate) heads: Mutex<BTreeMap<Arc<str>, u64>>,
     /// By region, when a poll was last answered, or one that wasn't held last failed.
     pub(crate) polled_at: Mutex<BTreeMap<Arc<str>, Instant>>,
     /// When the answer to an upload last showed that the device's token and regions stand.
@@ -202,7 +200,6 @@ impl<T: Tablet> Syncer<T> {
             changing_writes: Arc::default(),
             unserved: Mutex::default(),
             goals: Mutex::default(),
-            heads: Mutex::default(),
             polled_at: Mutex::default(),
             had_no_order_at: Mutex::default(),
             hold_length: Mutex::default(),

@@ -11,7 +11,7 @@ use cellsync_protocol::v2::{
     Comparison, Conflict, ConflictCheck, Date, Doubt, Download, Frame, Health, Refusal, Resent,
     SeqSet, Standing, StreamStatus, Witness, WriteId,
 };
-use cellsync_protocol::{DeletesPage, Resource, Step, StreamId};
+use cellsync_protocol::{Step, StreamId};
 use cellsync_replica::{FirstRecords, Source};
 use tokio::sync::Notify;
 
@@ -297,21 +297,6 @@ pub trait Region: Send + Sync + 'static {
         step: &Step,
         part: Self::Part,
     ) -> Result<cellsync_replica::Result<bool>, LocalError>;
-
-    /// Whether a step that has failed so has found no room. The deletes of later versions are then fetched alone.
-    fn is_lack_of_room(_error: &LocalError) -> bool {
-        false
-    }
-
-    /// The next page of those deletes, unless it has all up to `head`.
-    fn deletes_to_fetch(&self, _head: u64) -> Option<Resource> {
-        None
-    }
-
-    /// Takes the page that it has `asked` for, and says whether more follow.
-    fn take_deletes(&self, _asked: &Resource, _page: DeletesPage) -> bool {
-        false
-    }
 
     /// Forgets a step that can't be finished.
     fn abandon(&self) {}

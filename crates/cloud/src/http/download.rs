@@ -183,7 +183,6 @@ async fn read(
             | Resource::Sketch { .. }
             | Resource::Cells { .. }
             | Resource::Keyed { .. }
-            | Resource::Deletes { .. }
     ) && !download_cache.budget.has_room_for(&access.device, region)
     {
         return Err(full());

@@ -25,7 +25,7 @@ use crate::{Error, Result};
 /// How many captures a tablet makes in a week.
 const WEEK_OF_CAPTURES: u64 = 35_000;
 /// The captures' room has one part in so many beyond that week, which it lends to a region that
-/// has begun or has a version, so that a tablet with little free space still gets receipts and small changes.
+/// has begun or has a version. A delete arrives only with all that the region gained before it.
 const LENT_SHARE: u64 = 8;
 /// A download may end larger than its forecast by one part in so many.
 const OVERRUN_SHARE: u64 = 16;

@@ -9,7 +9,6 @@ mod admission;
 mod flush;
 mod install;
 mod keys;
-mod later_deletes;
 mod memtable;
 mod open;
 mod records;
@@ -49,7 +48,6 @@ pub struct Region {
     context: Arc<Context>,
     log: Log,
     replica: Mutex<Option<Replica>>,
-    later_deletes: Mutex<later_deletes::LaterDeletes>,
     /// Held through each step of the log's upkeep.
     upkeep: Mutex<trim::LogUpkeep>,
     /// Held by the add whose turn it is to flush.

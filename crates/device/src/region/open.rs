@@ -142,7 +142,6 @@ impl Region {
             name: log.region.clone(),
             log,
             replica: Mutex::new(replica),
-            later_deletes: Mutex::default(),
             upkeep: Mutex::new(LogUpkeep::new()),
             flushing_add: Mutex::default(),
             index: Mutex::new(index),

@@ -30,12 +30,10 @@ pub(super) struct Records {
 /// How the replica is searched.
 #[derive(Debug)]
 pub(super) struct Shown {
-    /// What searches see: `undeleted` without `hidden`.
+    /// What searches see: the replica without `hidden`.
     pub view: View,
     /// The replica's snapshot, with `hidden` too.
     pub whole: Snapshot,
-    /// The same without what [later versions](super::later_deletes) have deleted.
-    undeleted: Snapshot,
     /// The replica's keys that a local write hides.
     pub hidden: BTreeSet<Key>,
     /// The version that its records are of, also during a first download.
@@ -62,8 +60,7 @@ impl Records {
         self.touched_since_noted += keys.len();
         let device = &region.context.device;
         let may_overlap = |it: &&mut Shown| it.whole.may_have_ids_of(device);
-        let Some(Shown { view, whole, undeleted, hidden, .. }) =
-            self.shown.as_mut().filter(may_overlap)
+        let Some(Shown { view, whole, hidden, .. }) = self.shown.as_mut().filter(may_overlap)
         else {
             return;
         };
@@ -84,7 +81,7 @@ impl Records {
             }
         });
         if has_freed {
-            view.snapshot = undeleted.without_ids_of(device, hidden.iter().copied());
+            view.snapshot = whole.without_ids_of(device, hidden.iter().copied());
         } else if !keys.is_empty() {
             view.snapshot = view.snapshot.without_ids_of(device, keys);
         }
@@ -130,7 +127,6 @@ impl Region {
     /// Shows a replica that has just been opened. What the journal knows of it spares looking up
     /// every capture, which would read the replica's whole key table.
     pub(super) fn show_replica(&self, replica: &Replica) {
-        self.load_later_deletes();
         let mut state = self.state();
         state.home_mut().set_left(false);
         let candidates = match (&*state.home().hidden, replica.view().manifest) {
@@ -165,7 +161,6 @@ impl Region {
         // The lookups are the slow part, so adds go on meanwhile. In order, they read less.
         keys.sort_unstable();
         keys.retain(|&key| view.snapshot.contains(key));
-        let undeleted = self.without_later_deletes(replica, &view.snapshot);
 
         let state = &mut self.state();
         if retires {
@@ -174,8 +169,7 @@ impl Region {
         keys.extend(state.records.touched_meanwhile.take().unwrap_or_default());
         state.records.shown = Some(Shown {
             whole: view.snapshot.clone(),
-            view: View { snapshot: undeleted.clone(), ..view },
-            undeleted,
+            view,
             hidden: BTreeSet::new(),
             version: replica.records_version(),
             is_busy: replica.is_busy(),
@@ -188,13 +182,12 @@ impl Region {
     /// Shows the replica after upkeep that has added no record.
     pub(super) fn show_maintained(&self, replica: &Replica) {
         let (mut view, is_busy) = (replica.view(), replica.is_busy());
-        let undeleted = self.without_later_deletes(replica, &view.snapshot);
         let state = &mut self.state();
         if let Some(records) = &mut state.records.shown {
             records.whole = view.snapshot.clone();
             view.snapshot =
-                undeleted.without_ids_of(&self.context.device, records.hidden.iter().copied());
-            (records.view, records.undeleted, records.is_busy) = (view, undeleted, is_busy);
+                view.snapshot.without_ids_of(&self.context.device, records.hidden.iter().copied());
+            (records.view, records.is_busy) = (view, is_busy);
         }
         self.publish(state);
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cellsync_protocol::{DeletesPage, Resource, Step, v2};
+use cellsync_protocol::{Step, v2};
 use cellsync_replica::{FirstRecords, Part, Source};
 use cellsync_sync::{Cursor, LocalError};
 
@@ -154,18 +154,6 @@ impl cellsync_sync::Region for Region {
         // The cloud can be asked again.
         _ = self.save_journal();
         self.context.table.lock().show_confirmed();
-    }
-
-    fn is_lack_of_room(error: &LocalError) -> bool {
-        super::later_deletes::is_lack_of_room(error)
-    }
-
-    fn deletes_to_fetch(&self, head: u64) -> Option<Resource> {
-        self.next_deletes_page(head)
-    }
-
-    fn take_deletes(&self, asked: &Resource, page: DeletesPage) -> bool {
-        self.take_deletes_page(asked, page)
     }
 
     fn abandon(&self) {

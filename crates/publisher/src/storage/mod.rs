@@ -7,7 +7,6 @@
 mod blobs;
 mod damage;
 pub(super) mod disk_cache;
-mod removals;
 mod run;
 mod scan;
 mod spill;
@@ -21,7 +20,6 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::blobs::{BlobId, Blobs, Extent};
 pub(super) use self::damage::{Damage, Unreadable, unless_damaged};
-pub(super) use self::removals::Removals;
 pub(super) use self::run::{RunWriter, SortedRun};
 pub(super) use self::scan::Scan;
 pub(super) use self::spill::{Chunk, Spill};

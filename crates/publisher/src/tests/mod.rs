@@ -4,7 +4,6 @@ mod arrival_order;
 mod bulk_load;
 mod collisions;
 mod damage;
-mod deletes;
 mod histories;
 mod memory;
 mod mending;

@@ -146,7 +146,6 @@ impl Origin {
         match resource {
             Resource::Pack(_) => self.pack.clone(),
             Resource::Receipts { .. } => panic!("a replica asks for receipts of format 2"),
-            Resource::Deletes { .. } => panic!("a replica asks only for its step"),
             Resource::ReceiptsV2 { .. } => v2::seal(&v2::Receipts::default()),
             Resource::Table { .. } => seal(&self.table()),
             Resource::Anchors { ids, .. } => {

@@ -43,18 +43,6 @@ impl Model {
         Ok(())
     }
 
-    /// The ids that a search at `version` hasn't `seen`, and that a later version may have deleted.
-    pub fn deleted_after(&self, version: u64, seen: &BTreeMap<String, Tag>) -> BTreeSet<String> {
-        let is_later_delete = |&(batch, tag): &Write| {
-            tag.is_none() && *self.outcomes[batch.0].versions.end() > version
-        };
-        let unseen = self.writes.iter().filter(|(id, _)| !seen.contains_key(*id));
-        unseen
-            .filter(|(_, writes)| writes.iter().any(is_later_delete))
-            .map(|it| it.0.clone())
-            .collect()
-    }
-
     /// Checks a search that may lack records. It still shows nothing that `acknowledged` ended.
     /// A capture whose very key may be `unread` hides no record until a version has it.
     pub fn saw_some(

@@ -281,12 +281,7 @@ impl Tablet {
             *acknowledged = version.unwrap_or(*acknowledged);
             let whole_version = version.filter(|_| *complete);
             let keeper = keeps_writes.then_some(&**name);
-            // A tablet without room for a later version may have its deletes.
-            let had_no_room = whole_version.filter(|_| self.has_been_full);
-            let ahead = had_no_room.map(|it| model.deleted_after(it, seen)).unwrap_or_default();
-            let whole_version =
-                whole_version.filter(|_| !ahead.iter().any(|it| model.is_in_doubt(it)));
-            let doubtful = &model.saw_doubtful(keeper, whole_version, seen)? | &ahead;
+            let doubtful = model.saw_doubtful(keeper, whole_version, seen)?;
             let own_index = Path::new(INDEX_FOLDER).join(region).join("own");
             let lacks_index =
                 has_read_error || self.damaged_indexes.iter().any(|it| own_index.starts_with(it));

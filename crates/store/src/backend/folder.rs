@@ -1,6 +1,6 @@
 //! A local folder as a store.
 //!
-//! `LocalFileSystem` reads. Writing and [listing] are done here, since it lets an object be read
+//! `LocalFileSystem` only names the files. The calls are made here, since it lets an object be read
 //! before that is durable, even after its sync has failed. It also makes no removal durable, takes a folder
 //! that has gone for an empty one, and leaves behind what a killed writer had begun.
 
@@ -11,9 +11,9 @@ mod guest;
 mod listing;
 
 use std::collections::BTreeSet;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::{fmt, io};
 
@@ -22,7 +22,7 @@ use disk::Root;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 pub use guest::GuestFolder;
-use listing::{Entry, entries};
+use listing::{Entry, describe, entries};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
@@ -66,22 +66,61 @@ impl Folder {
         self.root.check_present().map_err(failed).and(outcome)
     }
 
-    async fn sync(&self, folder: PathBuf) -> Result<()> {
-        let sync = self.root.sync;
-        spawn_blocking(move || sync(&folder)).await?.map_err(failed)
-    }
-
-    /// Removes objects, and then syncs their folders.
-    async fn delete_durably(self, paths: Vec<Path>) -> Result<Vec<Result<Path>>> {
-        let files = paths.iter().map(|path| self.files.path_to_filesystem(path));
-        let folders: BTreeSet<_> =
-            files.map(|file| Ok(file?.with_file_name(""))).collect::<Result<_>>()?;
-        let deletions = self.files.delete_stream(stream::iter(paths).map(Ok).boxed());
-        let outcomes = deletions.collect().await;
+    /// Removes objects, and then syncs their folders. It blocks.
+    fn delete_durably(&self, paths: Vec<Path>) -> Result<Vec<Result<Path>>> {
+        let (mut outcomes, mut folders) = (Vec::new(), BTreeSet::new());
+        for path in paths {
+            let file = self.files.path_to_filesystem(&path)?;
+            outcomes.push(fs::remove_file(&file).map_err(|it| failed_on(&path, it)).map(|()| path));
+            folders.insert(file.with_file_name(""));
+        }
         for folder in folders.into_iter().filter(|folder| folder.exists()) {
-            self.sync(folder).await?;
+            (self.root.sync)(&folder).map_err(failed)?;
         }
         self.if_present(Ok(outcomes))
+    }
+
+    /// It blocks.
+    fn put_durably(&self, path: &Path, bytes: &PutPayload, mode: &PutMode) -> Result<PutResult> {
+        let replace = match mode {
+            PutMode::Overwrite => true,
+            PutMode::Create => false,
+            PutMode::Update(_) => return Err(unused()),
+        };
+        let file = self.files.path_to_filesystem(path)?;
+        match self.root.put(&file, bytes, replace).map_err(failed)? {
+            true => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
+            false => Err(Error::AlreadyExists { path: path.to_string(), source: "taken".into() }),
+        }
+    }
+
+    /// Opens an object once it is durable. It blocks.
+    fn open_object(&self, path: &Path, options: &GetOptions) -> Result<GetResult> {
+        let name = self.files.path_to_filesystem(path)?;
+        let open = || {
+            let file = File::open(&name)?;
+            let metadata = file.metadata()?;
+            if metadata.is_dir() { Err(ErrorKind::NotFound.into()) } else { Ok((file, metadata)) }
+        };
+        let (file, metadata) = open().or_else(|it| self.if_present(Err(failed_on(path, it))))?;
+        // With a second link its writer hasn't finished, and a power cut could still take it back.
+        if metadata.nlink() > 1 {
+            (self.root.sync)(&name.with_file_name("")).map_err(failed)?;
+        }
+        let meta = describe(path.clone(), &metadata).map_err(failed)?;
+        options.check_preconditions(&meta)?;
+        let range = options.range.as_ref().map_or(Ok(0..meta.size), |it| it.as_range(meta.size));
+        let range = range.or_else(|it| self.if_present(Err(failed(io::Error::other(it)))))?;
+        let (payload, (attributes, extensions)) =
+            (GetResultPayload::File(file, name), Default::default());
+        Ok(GetResult { payload, meta, range, attributes, extensions })
+    }
+}
+
+fn failed_on(path: &Path, error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound => Error::NotFound { path: path.to_string(), source: error.into() },
+        kind => failed(io::Error::new(kind, format!("{path}: {error}"))),
     }
 }
 
@@ -102,15 +141,8 @@ impl fmt::Display for Folder {
 #[async_trait::async_trait]
 impl ObjectStore for Folder {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let found =
-            self.files.get_opts(path, options).await.or_else(|e| self.if_present(Err(e)))?;
-        // With a second link its writer hasn't finished, and a power cut could still take it back.
-        if let GetResultPayload::File(file, path) = &found.payload
-            && file.metadata().map_err(failed)?.nlink() > 1
-        {
-            self.sync(path.with_file_name("")).await?;
-        }
-        Ok(found)
+        let (store, path) = (self.clone(), path.clone());
+        spawn_blocking(move || store.open_object(&path, &options)).await?
     }
 
     /// Collection lists each folder that has records, so this is when they are swept.
@@ -153,16 +185,8 @@ impl ObjectStore for Folder {
         bytes: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        let replace = match options.mode {
-            PutMode::Overwrite => true,
-            PutMode::Create => false,
-            PutMode::Update(_) => return Err(unused()),
-        };
-        let (root, file) = (self.root.clone(), self.files.path_to_filesystem(path)?);
-        match spawn_blocking(move || root.put(&file, &bytes, replace)).await?.map_err(failed)? {
-            true => Ok(PutResult { e_tag: None, version: None, extensions: Default::default() }),
-            false => Err(Error::AlreadyExists { path: path.to_string(), source: "taken".into() }),
-        }
+        let (store, path) = (self.clone(), path.clone());
+        spawn_blocking(move || store.put_durably(&path, &bytes, &options.mode)).await?
     }
 
     fn delete_stream(
@@ -170,8 +194,10 @@ impl ObjectStore for Folder {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let store = self.clone();
-        let deleted =
-            async move { store.delete_durably(paths.try_collect().await?).await.map(stream::iter) };
+        let deleted = async move {
+            let paths = paths.try_collect().await?;
+            spawn_blocking(move || store.delete_durably(paths)).await?.map(stream::iter)
+        };
         stream::once(deleted).try_flatten().boxed()
     }
 
@@ -204,7 +230,6 @@ impl ObjectStore for Folder {
 
 #[cfg(test)]
 mod tests {
-    use std::fs::File;
     use std::time::{Duration, SystemTime};
 
     use object_store::ObjectStoreExt;

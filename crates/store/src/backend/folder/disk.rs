@@ -4,7 +4,9 @@ use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{
+    DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown, lchown,
+};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -44,6 +46,8 @@ pub(super) struct Root {
     has_had_identity: AtomicBool,
     /// Which folder it was at first. That alone tells a backup, which has no identity, from another.
     inode: Option<(u64, u64)>,
+    /// The folder's user and group, if this process is root's and the folder is not. Nodes run as those.
+    owner: Option<(u32, u32)>,
     /// The folders whose names this process has synced.
     durable: Mutex<HashSet<PathBuf>>,
     /// How a folder is synced. No real disk fails on demand, so tests put their own here.
@@ -57,7 +61,9 @@ impl Root {
     pub fn new(path: PathBuf) -> Root {
         let (has_had_identity, durable) = Default::default();
         let inode = inode_of(&path);
+        let owner = path.metadata().ok().map(|it| (it.uid(), it.gid()));
         Root {
+            owner: owner.filter(|&(user, _)| user != 0 && rustix::process::geteuid().is_root()),
             path,
             has_had_identity,
             inode,
@@ -149,7 +155,10 @@ impl Root {
         self.create_folder(parent)?;
         match DirBuilder::new().mode(self.mode_in(parent, 0o777)).create(folder) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists && folder.is_dir() => {}
-            created => created?,
+            created => {
+                created?;
+                self.hand_over(|user, group| lchown(folder, user, group));
+            }
         }
         (self.sync)(parent)?;
         self.durable.lock().insert(folder.into());
@@ -169,8 +178,18 @@ impl Root {
             let file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
             // A sweep may have come between the two.
             if !is_locked_by_another(&file) && file.metadata()?.nlink() > 0 {
+                self.hand_over(|user, group| fchown(&file, user, group));
                 return Ok((file, draft.into()));
             }
+        }
+    }
+
+    /// Gives something new to the store's owner. A file system that refuses decides on owners by itself.
+    fn hand_over(&self, chown: impl FnOnce(Option<u32>, Option<u32>) -> io::Result<()>) {
+        if let Some((user, group)) = self.owner
+            && let Err(error) = chown(Some(user), Some(group))
+        {
+            tracing::debug!(%error, "a new object stays root's");
         }
     }
 

@@ -2,6 +2,8 @@
 //! threads nor all of a volume.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -81,7 +83,7 @@ impl GuestFolder {
         self.with_path(remove).await?.map_err(failed)
     }
 
-    /// A folder's calls also block outside its own threads, so the whole of each runs on one.
+    /// A folder's streams also block outside its own threads, so the whole of each runs on one.
     async fn run<T: Send + 'static>(
         &self,
         call: impl Future<Output = Result<T>> + Send + 'static,
@@ -138,16 +140,18 @@ impl fmt::Display for Guest {
 #[async_trait::async_trait]
 impl ObjectStore for Guest {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let (folder, path, is_head) = (self.folder.clone(), path.clone(), options.head);
-        let read = async move {
-            let found = folder.get_opts(&path, options).await?;
-            let (meta, range) = (found.meta.clone(), found.range.clone());
-            let bytes = if is_head { None } else { Some(found.bytes().await?) };
-            let payload = GetResultPayload::Stream(stream::iter(bytes).map(Ok).boxed());
-            let (attributes, extensions) = Default::default();
-            Ok(GetResult { payload, meta, range, attributes, extensions })
+        let (folder, path) = (self.folder.clone(), path.clone());
+        let read = move |_: &std::path::Path| {
+            let mut found = folder.open_object(&path, &options)?;
+            let Range { start, end } = found.range;
+            let mut bytes = vec![0; if options.head { 0 } else { (end - start) as usize }];
+            if let GetResultPayload::File(file, _) = &found.payload {
+                file.read_exact_at(&mut bytes, start).map_err(failed)?;
+            }
+            found.payload = GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
+            Ok(found)
         };
-        self.host.run(read).await
+        self.host.with_path(read).await?
     }
 
     async fn put_opts(
@@ -157,17 +161,18 @@ impl ObjectStore for Guest {
         options: PutOptions,
     ) -> Result<PutResult> {
         let (Guest { folder, host }, path) = (self.clone(), path.clone());
-        let write = async move {
+        let write = move |_: &std::path::Path| {
             let len = bytes.content_length() as u64;
             let others = host.writing.fetch_add(len, Relaxed);
             let room = match options.mode {
                 PutMode::Create => Ok(()),
                 _ => host.check_room(others + len).map_err(failed),
             };
-            let outcome = async { folder.put_opts(&path, room.map(|()| bytes)?, options).await };
-            (outcome.await, host.writing.fetch_sub(len, Relaxed)).0
+            let outcome = room.and_then(|()| folder.put_durably(&path, &bytes, &options.mode));
+            host.writing.fetch_sub(len, Relaxed);
+            outcome
         };
-        self.host.run(write).await
+        self.host.with_path(write).await?
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {

@@ -63,12 +63,16 @@ fn entry(name: &std::path::Path, metadata: &Metadata) -> io::Result<Option<Entry
     if !metadata.is_file() {
         return Ok(metadata.is_dir().then_some(Entry::Folder(location)));
     }
+    Ok(Some(Entry::Object(describe(location, metadata)?)))
+}
+
+pub(super) fn describe(location: Path, metadata: &Metadata) -> io::Result<ObjectMeta> {
     let (modified, size) = (metadata.modified()?, metadata.len());
-    Ok(Some(Entry::Object(ObjectMeta {
+    Ok(ObjectMeta {
         location,
         last_modified: modified.into(),
         size,
         e_tag: Some(format!("{}-{modified:?}-{size}", metadata.ino())),
         version: None,
-    })))
+    })
 }

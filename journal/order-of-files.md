@@ -15,14 +15,14 @@ Each name has a chain of marks, `marks/REGION/NAME.1`, `.2` and so on. A mark is
 3. Each delete begins a *generation*, which has its mark's number. Copies are written to `NAME.GENERATION`, and only those of the last generation are served.
 4. A delete wins its mark first, and then erases the copies of the generations that have ended. No erasure, however late, can reach a later put.
 5. A put or a share writes its bytes first, and then wins a mark. If it loses, it looks again. After a delete by age a put begins again, and a share finds the file missing.
-   A delete by name beats both, unless it keeps shared files. What they wrote to an ended generation they erase, and so does the next delete of that name, or the next delete by age.
+   A delete by name beats both, unless it keeps shared files. What they wrote to an ended generation they erase, and so does the next delete of that name, or a delete by age while the copy is new or old.
 6. A delete by age tries only the number after the mark that it saw as old. A file's age is that of its highest mark, or of its copy if that is newer, by the store's clock.
 7. Only the office's put undoes a delete by name. A tablet's upload is confirmed, dropped and audited.
 8. A shared file has its copy under `shared/`, so a lifecycle rule on `inbox/` never takes it.
 9. A mark names the last 16 office requests that changed the name. A late copy of a delete therefore spares a later put, and a late copy of a put is refused after a later delete.
 10. The caller's key or token is confirmed before each copy and each mark. Erasing what a mark has ended needs no caller.
 
-A node of 0.5.0 knows no marks. While one runs, deletes are refused, so no generation begins, and a new mark says only that the copies which exist are the live ones.
+A node of 0.5.0 knows no marks. While one is known, deletes are refused, so no generation begins, and a new mark says only that the copies which exist are the live ones. Any other mark comes after [a fence](bugs/old-node-wrote-files-past-a-delete.md).
 A read also tries the other shelf if the mark's own has no copy. That covers a share by such a node which nobody saw running, and a backup that caught a share halfway.
 
 ## Options that lost
@@ -33,7 +33,7 @@ A read also tries the other shelf if the mark's own has no copy. That covers a s
 | Where a mark lies | Beside its region's other marks. The highest is found by doubling and halving, in two reads for most names. | A folder for each name. One listing would find it, but each file would cost another inode, block and sync, and a listing costs twelve reads on S3. |
 | A list's states | Each listed name's marks are read. | A listing of the marks. It grows with all the names that were ever deleted, and shows no mark's content. |
 | A long delete | Pages, each in a plain request of a few seconds | A job. Behind a balancer each node ran its own, and they outlived the command and its key. |
-| The audit's new actions | Stored as `change`, with the action's name at the start of the subject | New stored actions. A node of 0.5.0 would take the whole audit for damaged. |
+| The audit's new actions | A `change`, with the action's name at the start of the subject | New actions. A node of 0.5.0 would take the whole audit for damaged, and its command would fail. |
 | A damaged mark | The name fails until the office puts or deletes it. | Going by the mark before. That could serve a deleted file. |
 
 ## A wrong guess
@@ -44,7 +44,7 @@ A delete that keeps shared files would have kept that put's file. So a put now b
 ## What it costs
 
 - Each put, upload, share and delete leaves a mark of about 150 bytes for good, which is a block and an inode in a folder.
-- A list and a delete by age read two objects for each file. A read of a file takes two more reads for its marks, and two for the identities.
+- A list reads two objects for each file, and [a delete by age](bugs/delete-by-age-read-every-mark.md) for each old or new one. A read of a file takes two more reads for its marks, and two for the identities.
 - A delete has to write, so it fails on a bucket that takes no writes. A folder keeps room for marks.
 - A copy with no mark must pass for one of 0.5.0. So a name's first copy shows a moment before its mark, and a held upload that races a first put can hide it from tablets until the put has its own.
 - The marks of a name must have no gap. Nodes make none, but a copy of the store that is taken while they run can have one, until its next run.

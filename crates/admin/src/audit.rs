@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {
-    /// Upserted, patched or deleted records.
+    /// Upserted, patched or deleted records. With a subject, it did to files what that begins with.
     Change,
     /// Imported a file.
     Import,
@@ -41,12 +41,6 @@ pub enum Action {
     Restore,
     /// Enrolled or reassigned a device through a 0.1.0 node, which doesn't record which.
     SetDevice,
-    /// Let a region's tablets read files.
-    ShareFiles,
-    /// Deleted files.
-    DeleteFiles,
-    /// A tablet sent a file that had been deleted by name, which the cloud confirmed and didn't keep.
-    DropFile,
 }
 
 /// One admin write.
@@ -66,7 +60,7 @@ pub struct AuditEntry {
     /// That device's other regions, and those that the write took from it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_regions: Vec<String>,
-    /// The name of the device, the id of the key, or the files that it concerns.
+    /// The name of the device, the id of the key, or what became of which files.
     pub subject: Option<String>,
 }
 

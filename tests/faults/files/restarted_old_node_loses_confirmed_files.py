@@ -2,11 +2,12 @@
 delete by age runs meanwhile, and isn't refused. The node comes back, still on 0.5.0.
 
 A tablet saves one of the expired photos again, and the office puts an expired manual again. The old
-node confirms both, but writes them to a generation that has ended. No upgraded node serves them,
-and the next delete by age erases them, though they are minutes old.
+node would write them to a generation that has ended. No upgraded node would serve them, and the
+next delete by age would erase them, though they are minutes old.
 
-Right: what was confirmed can be read once all nodes are upgraded, or the delete or the old node is
-refused. With CONTROL=1 that node comes back upgraded. CELLSYNC_0_5_0_BIN names the old program.
+Right: the old node refuses them, or they can be read once all nodes are upgraded. The tablet's
+photo arrives in the end. With CONTROL=1 that node comes back upgraded. CELLSYNC_0_5_0_BIN names the
+old program.
 """
 
 import os
@@ -15,7 +16,7 @@ import time
 from boots import close
 from bucket import attempt, node_on, staged
 from file_steps import CONTROL, cloud, put, read, sync_files
-from rig import binary
+from rig import binary, status_of
 
 
 def main(rig, _):
@@ -32,30 +33,27 @@ def main(rig, _):
 
     close(old)
     expire = ["files", "delete", "--region", "north", "--older-than-days", 90, "--yes"]
-    deadline = time.monotonic() + 30
-    while (said := attempt(rig, *expire))[0]:
-        if time.monotonic() > deadline:
-            return print(f"the delete is refused: {said[1]}")
+    deadline = time.monotonic() + 120
+    while (said := attempt(rig, *expire))[0] and time.monotonic() < deadline:
         time.sleep(1)
     assert said[1].endswith("deleted 2 files"), said
     if CONTROL:
         old.args[0] = binary()
-    try:
-        old.start()
-    except RuntimeError as refusal:
-        return print(refusal)
-    put(tablet, photo), put(old, manual, "north")
-    assert sync_files(tablet)["pending_files"] == 0
+    old.start()
+    put(tablet, photo), status_of(lambda: sync_files(tablet, 10))
+    status = status_of(lambda: put(old, manual, "north"))
+    print(f"the put gets {status}, and {tablet.status()['pending_files']} files are pending")
+    assert status in (200, 409)
+    confirmed = names if status == 200 else names[:1]
 
     close(old)
     old.args[0] = binary()
     old.start()
-    kept = sum(read(new, name, "north") is not None for name in names)
-    time.sleep(3)
-    print(attempt(rig, *expire)[1])
-    left = [path for path in (rig.dir / "files").glob("*/north/*") if "marks" not in path.parts]
-    print(f"the cloud serves {kept} of 2 confirmed files, and its store has {len(left)} copies")
-    return kept < 2
+    assert sync_files(tablet)["pending_files"] == 0
+    assert attempt(rig, *expire)[1].endswith("deleted 0 files")
+    kept = sum(read(new, name, "north") is not None for name in confirmed)
+    print(f"the cloud serves {kept} of {len(confirmed)} confirmed files")
+    return kept < len(confirmed)
 
 
 staged(main)

@@ -5,7 +5,6 @@
 //! own log, which records how far each source has been copied, so each is listed once. The few writes
 //! that have no slot of their own leave a note before they start.
 
-pub(crate) mod files;
 mod log;
 
 pub(crate) use log::{AuditLog, Copied, Cursor, Event, Round};

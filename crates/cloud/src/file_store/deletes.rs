@@ -16,10 +16,16 @@ use super::writes::{ATTEMPTS, contended};
 use super::{NAMES_AT_ONCE, RegionFiles, Shelf, Writer};
 use crate::{Error, Result};
 
-/// A page of a delete by age begins on no more names after this long.
+/// A page of a delete by age begins on no more names after this long, unless its listing was slow.
 const PAGE_TIME: Duration = Duration::from_secs(2);
-/// How many names a delete without pages holds while it looks for the old ones.
+/// The next page lists much the same again, so it then works for so many times as long, up to a limit.
+const WORK_PER_LISTING: u32 = 8;
+const LONGEST_PAGE_TIME: Duration = Duration::from_secs(8);
+/// How many names a delete holds while it looks for the old ones.
 const SCANNED_AT_ONCE: usize = 100_000;
+/// A delete by age asks whether a copy has landed after its file's delete, if it is as new as this.
+/// Asking that of every copy would make each night's delete read all of the region's marks.
+const RECENT: TimeDelta = TimeDelta::days(2);
 /// A bucket's dates are cut to seconds, so a caller's right clock may be a little ahead of them.
 const CLOCK_SLACK: TimeDelta = TimeDelta::seconds(2);
 
@@ -30,14 +36,39 @@ struct Outcome {
     ended: Vec<Path>,
 }
 
+/// The dates that a delete by age goes by. They are of the store's clock.
+#[derive(Clone, Copy)]
+struct Cutoff {
+    /// A file from before this is old.
+    before: DateTime<Utc>,
+    now: DateTime<Utc>,
+}
+
+impl Cutoff {
+    fn may_be_old(self, asked: &DeleteFiles, copy: &Copy) -> bool {
+        copy.date < self.before && !(asked.keep_shared && copy.shelf == Shelf::Shared)
+    }
+
+    /// Whether it is worth reading the marks of a name that has these `copies`.
+    fn may_erase(self, asked: &DeleteFiles, copies: &[Copy]) -> bool {
+        let may_have_ended = |copy: &Copy| {
+            copies.len() > 1 || copy.date < self.before || self.now - copy.date < RECENT
+        };
+        copies.iter().any(|it| self.may_be_old(asked, it) || (!asked.dry_run && may_have_ended(it)))
+    }
+}
+
 impl RegionFiles<'_> {
     /// Deletes what is `asked`, or a page of it.
     pub async fn delete(&self, writer: &Writer<'_>, asked: &DeleteFiles) -> Result<DeletedFiles> {
         if let Some(url) = writer.old_node.as_ref().filter(|_| !asked.dry_run) {
             return Err(Error::Conflict(format!(
                 "the node {url} runs release 0.5.0, which would lose and serve files past a delete: \
-                 upgrade it first"
+                 upgrade it first. One that was killed counts for about 12 minutes"
             )));
+        }
+        if !asked.dry_run {
+            self.fence(writer).await?;
         }
         let (outcomes, next) = match asked.names.is_empty() {
             true => self.delete_by_age(writer, asked).await?,
@@ -104,30 +135,32 @@ impl RegionFiles<'_> {
         writer: &Writer<'_>,
         asked: &DeleteFiles,
     ) -> Result<(Vec<Outcome>, Option<FileName>)> {
-        let before = self.cutoff(writer, asked).await?;
-        let Listed { names, has_more } = match asked.paged {
-            true => self.copies(asked.after, MAX_AGED_FILES).await?,
-            false => self.all_that_may_be_old(asked, before).await?,
+        let (cutoff, began) = (self.cutoff(writer, asked).await?, Instant::now());
+        let Listed { mut names, has_more } = match asked.paged {
+            true if self.place.may_list_in_order() => {
+                self.copies(asked.after, MAX_AGED_FILES).await?
+            }
+            // Such a listing reads every name, however few it keeps.
+            true => self.copies(asked.after, SCANNED_AT_ONCE).await?,
+            false => self.all_that_may_be_old(asked, cutoff).await?,
         };
-        let deadline = Instant::now() + PAGE_TIME;
+        let last_listed = names.last().map(|(name, _)| *name).filter(|_| has_more);
+        names.retain(|(_, copies)| cutoff.may_erase(asked, copies));
+        let time = (began.elapsed() * WORK_PER_LISTING).clamp(PAGE_TIME, LONGEST_PAGE_TIME);
+        let deadline = Instant::now() + time;
         let has_time =
             |&at: &usize| future::ready(at == 0 || !asked.paged || Instant::now() < deadline);
-        let expire = |at: usize| self.expire(writer, asked, before, names[at].0, &names[at].1);
+        let expire =
+            |at: usize| self.expire(writer, asked, cutoff.before, names[at].0, &names[at].1);
         let outcomes = stream::iter(0..names.len()).take_while(has_time).map(expire);
         let outcomes: Vec<_> = outcomes.buffered(NAMES_AT_ONCE).try_collect().await?;
-        let last = names[..outcomes.len()].last().map(|(name, _)| *name);
-        let next = last.filter(|_| has_more || outcomes.len() < names.len());
-        Ok((outcomes, next))
+        let done = outcomes.len();
+        Ok((outcomes, if done < names.len() { Some(names[done - 1].0) } else { last_listed }))
     }
 
     /// It refuses if they are too many for one request.
-    async fn all_that_may_be_old(
-        &self,
-        asked: &DeleteFiles,
-        before: DateTime<Utc>,
-    ) -> Result<Listed> {
-        let may_be_old =
-            |copy: &Copy| copy.date < before && !(asked.keep_shared && copy.shelf == Shelf::Shared);
+    async fn all_that_may_be_old(&self, asked: &DeleteFiles, cutoff: Cutoff) -> Result<Listed> {
+        let may_be_old = |copy: &Copy| cutoff.may_be_old(asked, copy);
         let (mut old, mut after) = (Vec::new(), None);
         loop {
             let Listed { names, has_more } = self.copies(after, SCANNED_AT_ONCE).await?;
@@ -144,8 +177,7 @@ impl RegionFiles<'_> {
         }
     }
 
-    /// The date before which a file is old, by the store's clock.
-    async fn cutoff(&self, writer: &Writer<'_>, asked: &DeleteFiles) -> Result<DateTime<Utc>> {
+    async fn cutoff(&self, writer: &Writer<'_>, asked: &DeleteFiles) -> Result<Cutoff> {
         let name = Digest(writer.cloud.context.host.random()).to_string();
         let probe = Path::from_iter(["probes", &name]);
         // A create, since a folder that is full for files takes those.
@@ -158,13 +190,14 @@ impl RegionFiles<'_> {
             Some(before) if before > now + CLOCK_SLACK => Err(Error::Invalid(format!(
                 "`before` is {before}, which is ahead of the store's clock at {now}: give an age"
             ))),
-            Some(before) => Ok(before),
+            Some(before) => Ok(Cutoff { before, now }),
             None => {
                 let age =
                     asked.older_than_s.and_then(|age| TimeDelta::try_seconds(age.try_into().ok()?));
                 let then = age.and_then(|age| now.checked_sub_signed(age));
                 // A file of exactly that age goes too.
-                Ok(then.map_or(DateTime::<Utc>::MIN_UTC, |then| then + TimeDelta::nanoseconds(1)))
+                let before = then.map(|then| then + TimeDelta::nanoseconds(1));
+                Ok(Cutoff { before: before.unwrap_or(DateTime::<Utc>::MIN_UTC), now })
             }
         }
     }

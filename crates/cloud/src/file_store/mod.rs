@@ -24,8 +24,8 @@ use cellsync_admin::FileName;
 use cellsync_store::Store;
 use object_store::ObjectStore;
 use object_store::path::Path;
-use place::Place;
 pub(crate) use place::{FILES_IDENTITY, Source};
+use place::{Identities, Place};
 pub(crate) use writes::{Upload, Writer};
 
 use crate::admission::{Budget, DownloadCache};
@@ -48,6 +48,7 @@ pub struct FileStore {
 pub(crate) struct RegionFiles<'a> {
     place: &'a Place,
     store: Store,
+    identities: Identities,
     region: &'a str,
 }
 
@@ -87,8 +88,9 @@ impl FileStore {
         cloud: &Cloud,
         region: &'a str,
     ) -> Result<Option<RegionFiles<'a>>> {
-        let store = Box::pin(self.place.enter(&cloud.context)).await?;
-        Ok(store.map(|store| RegionFiles { place: &self.place, store, region }))
+        let entered = Box::pin(self.place.enter(&cloud.context)).await?;
+        let place = &self.place;
+        Ok(entered.map(|(store, identities)| RegionFiles { place, store, identities, region }))
     }
 }
 

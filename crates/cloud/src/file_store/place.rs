@@ -1,5 +1,8 @@
 //! The folder or bucket that has the files. It may be missing, another cloud's, full or silent at any
 //! time, so it is opened when it is needed and checked at each call.
+//!
+//! A node of release 0.5.0 knows no marks, and writes no file unless the place's identity equals the
+//! cloud's copy. So the *fence* that keeps it out is a copy with every bit inverted.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -44,6 +47,32 @@ pub(super) struct Place {
     failed_trial: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
 
+/// The place's identity, and the cloud's copy of it, as they are stored.
+pub(super) struct Identities {
+    own: Bytes,
+    chosen: Bytes,
+}
+
+impl Identities {
+    /// Keeps the nodes of 0.5.0 from writing files, from now on. They would take a damaged identity for
+    /// the right one, so that is replaced.
+    pub async fn fence(&self, files: &Store, records: &Store) -> Result<()> {
+        match (inverted(&self.own), inverted(&self.chosen)) {
+            (Some(fence), _) if fence == self.chosen => Ok(()),
+            (Some(fence), _) => records.put(&FILES_IDENTITY.into(), fence).await,
+            (None, Some(own)) => files.put(&IDENTITY.into(), own).await,
+            (None, None) => Ok(()),
+        }
+    }
+
+    fn agree(&self) -> bool {
+        let is_fenced = |one, other| inverted(one).is_some_and(|it| is_same_identity(&it, other));
+        is_same_identity(&self.own, &self.chosen)
+            || is_fenced(&self.own, &self.chosen)
+            || is_fenced(&self.chosen, &self.own)
+    }
+}
+
 impl Place {
     pub fn new(source: Source, may_list_in_order: bool, timeout: Duration) -> Place {
         Place {
@@ -59,13 +88,13 @@ impl Place {
     }
 
     /// Its store, if this is the place that the other nodes use. The first that any of them asks about is.
-    pub async fn enter(&self, context: &Context) -> Result<Option<Store>> {
+    pub async fn enter(&self, context: &Context) -> Result<Option<(Store, Identities)>> {
         let chosen = context.store.get(&FILES_IDENTITY.into()).await?;
         let mut may_be_stale = self.opened.lock().is_some();
         loop {
             let Some(store) = self.open(chosen.is_none()).await? else { return Ok(None) };
-            match self.is_the_clouds(&store, context, chosen.clone()).await {
-                Ok(is_the_clouds) => return Ok(is_the_clouds.then_some(store)),
+            match read_identities(&store, context, chosen.clone()).await {
+                Ok(found) => return Ok(found.filter(Identities::agree).map(|it| (store, it))),
                 // Its volume may have been replaced, or its bucket be in another region than it seemed.
                 Err(error @ Error::Store(_)) if !matches!(self.source, Source::Given(_)) => {
                     *self.opened.lock() = None;
@@ -108,22 +137,6 @@ impl Place {
         let late =
             |_| Error::Unavailable(format!("the store gave no answer in {:?}", self.timeout));
         timeout(self.timeout, call).await.map_err(late)?
-    }
-
-    async fn is_the_clouds(
-        &self,
-        store: &Store,
-        context: &Context,
-        chosen: Option<Bytes>,
-    ) -> Result<bool> {
-        let path = Path::from(IDENTITY);
-        let Some(chosen) = chosen else {
-            let own = store.get_or_create(&path, || Ok(context.host.random::<16>())).await?;
-            let own = stored::seal(&own).0;
-            let chosen = context.store.create_or_get(&FILES_IDENTITY.into(), own.clone()).await?;
-            return Ok(own == chosen);
-        };
-        Ok(store.get(&path).await?.is_some_and(|own| is_same_identity(&own, &chosen)))
     }
 
     /// Fails if an operator has taken the identity away since the call was let in.
@@ -180,6 +193,28 @@ impl Place {
     pub fn note_disorder(&self) {
         self.may_list_in_order.store(false, Relaxed);
     }
+}
+
+/// They are made if no place has been `chosen` yet.
+async fn read_identities(
+    store: &Store,
+    context: &Context,
+    chosen: Option<Bytes>,
+) -> Result<Option<Identities>> {
+    let path = Path::from(IDENTITY);
+    let Some(chosen) = chosen else {
+        let own = store.get_or_create(&path, || Ok(context.host.random::<16>())).await?;
+        let own = stored::seal(&own).0;
+        let chosen = context.store.create_or_get(&FILES_IDENTITY.into(), own.clone()).await?;
+        return Ok(Some(Identities { own, chosen }));
+    };
+    Ok(store.get(&path).await?.map(|own| Identities { own, chosen }))
+}
+
+/// A stored identity with every bit inverted, unless it is damaged.
+fn inverted(identity: &[u8]) -> Option<Bytes> {
+    let (bytes, _) = stored::open::<[u8; 16]>(&IDENTITY.into(), identity).ok()?;
+    Some(stored::seal(&bytes.map(|byte| !byte)).0)
 }
 
 /// A flipped bit is no sign of another place, and shouldn't stop every file.

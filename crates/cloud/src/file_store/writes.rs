@@ -20,7 +20,7 @@ pub(crate) struct Writer<'a> {
     pub(super) cloud: &'a Cloud,
     /// The same for each copy of an office's request. A tablet's has none.
     pub(super) request: Option<u64>,
-    /// The URL of a running node that knows no marks.
+    /// The URL of a node that knows no marks. One that is silent may still have a write under way.
     pub(super) old_node: Option<String>,
 }
 
@@ -35,7 +35,7 @@ pub(crate) enum Upload {
 impl Writer<'_> {
     pub fn new(cloud: &Cloud, request: Option<Digest>) -> Writer<'_> {
         let mut members = cloud.cluster.members().into_iter();
-        let old_node = members.find(|(node, is_up)| *is_up && node.build.starts_with("0.5."));
+        let old_node = members.find(|(node, _)| node.build.starts_with("0.5."));
         let request = request.map(|request| xxhash_rust::xxh3::xxh3_64(&request.0));
         Writer { cloud, request, old_node: old_node.map(|(node, _)| node.url) }
     }
@@ -78,8 +78,17 @@ pub(super) fn contended(name: FileName) -> Error {
 struct Written(Vec<(Shelf, u64)>);
 
 impl RegionFiles<'_> {
+    /// Comes before any mark that a node of 0.5.0 would get wrong. While one is known, none is made.
+    pub(super) async fn fence(&self, writer: &Writer<'_>) -> Result<()> {
+        match writer.old_node {
+            Some(_) => Ok(()),
+            None => self.identities.fence(&self.store, &writer.cloud.context.store).await,
+        }
+    }
+
     /// Stores the office's `bytes`, whose hash is `name`, as a shared file.
     pub async fn put(&self, writer: &Writer<'_>, name: FileName, bytes: Bytes) -> Result<()> {
+        self.fence(writer).await?;
         let (mut top, mut written) = (self.top(name).await?, Written::default());
         if top.mark.state == State::Deleted && writer.has_won_before(&top) {
             return Err(Error::AnswerLost("the file has been deleted since".into()));
@@ -105,6 +114,7 @@ impl RegionFiles<'_> {
         name: FileName,
         bytes: Bytes,
     ) -> Result<Upload> {
+        self.fence(writer).await?;
         let (mut top, mut written) = (self.top(name).await?.known()?, Written::default());
         for _ in 0..ATTEMPTS {
             let outcome = if top.mark.state == State::Deleted {
@@ -125,6 +135,7 @@ impl RegionFiles<'_> {
 
     /// Lets tablets read these files, and renews their ages. Each name must come once.
     pub async fn share(&self, writer: &Writer<'_>, names: Vec<FileName>) -> Result<SharedFiles> {
+        self.fence(writer).await?;
         let outcomes = stream::iter(names.clone()).map(|name| self.share_one(writer, name));
         let outcomes: Vec<_> = outcomes.buffered(NAMES_AT_ONCE).try_collect().await?;
         let (mut answer, mut needless) = (SharedFiles::default(), Vec::new());

@@ -32,9 +32,10 @@ use super::relay::MAX_SYNC_BYTES;
 use super::replies::ReplyRoom;
 use super::sync::reply;
 use super::{Answer, RegionName, Shared, page_size, refuse, request_id};
+use crate::Error;
+use crate::audit::Event;
 use crate::file_store::{FileStore, RegionFiles, Shelf, Upload, Writer};
 use crate::node::Cloud;
-use crate::{Error, audit};
 
 /// For how long a tablet is asked to keep its files when a node has no time or room for them.
 const BUSY_PAUSE_S: u32 = 30;
@@ -115,15 +116,20 @@ impl Asker {
     async fn audited<T>(
         &self,
         request: Digest,
-        action: Action,
         region: &str,
-        subject: &str,
+        subject: String,
         write: impl Future<Output = crate::Result<T>>,
     ) -> crate::Result<T> {
-        let (now, key) = (self.cloud.context.now(), self.access.author(action).key);
-        let event = audit::files::event(now, key, action, region, subject);
+        let event = event(&self.cloud, self.access.author(Action::Change).key, region, subject);
         self.cloud.audit.noted(request, event, Box::pin(write)).await
     }
+}
+
+/// An entry of the audit. Its `subject` says what was done, as the nodes and clients of release 0.5.0
+/// fail on an action that they don't know.
+fn event(cloud: &Cloud, key: KeyId, region: &str, subject: String) -> Event {
+    let (at, region, subject) = (cloud.context.now(), Some(region.into()), Some(subject));
+    Event { at, key, action: Action::Change, region, subject, other_regions: Vec::new() }
 }
 
 /// How the audit gives some names.
@@ -197,10 +203,11 @@ pub(super) async fn share(
 ) -> Answer<Json<SharedFiles>> {
     let (files, mut seen) = (files.of_region(&asker.cloud, &region).await?, BTreeSet::new());
     names.retain(|&name| seen.insert(name));
-    let (request, subject) = (asker.request(&names), audited_names(&names));
+    let (request, subject) =
+        (asker.request(&names), format!("share_files: {}", audited_names(&names)));
     let writer = Writer::new(&asker.cloud, Some(request));
     let share = files.share(&writer, names);
-    let answer = asker.audited(request, Action::ShareFiles, &region, &subject, share).await?;
+    let answer = asker.audited(request, &region, subject, share).await?;
     files.check_place().await?;
     Ok(Json(answer))
 }
@@ -229,8 +236,9 @@ pub(super) async fn delete(
     if asked.dry_run {
         return Ok(Json(Box::pin(delete).await?));
     }
-    let subject = if asked.keep_shared { format!("{which}, unless shared") } else { which };
-    let answer = asker.audited(request, Action::DeleteFiles, &region, &subject, delete).await?;
+    let exception = if asked.keep_shared { ", unless shared" } else { "" };
+    let subject = format!("delete_files: {which}{exception}");
+    let answer = asker.audited(request, &region, subject, delete).await?;
     files.check_place().await?;
     tracing::info!(region, answer.deleted, by = asker.access.account(), "deleted files");
     Ok(Json(answer))
@@ -343,9 +351,9 @@ pub(super) async fn upload(
     })?;
     let mut reply = answer(&asked, |nonce| confirmation(name, nonce).0.to_vec().into());
     if let Upload::Dropped(delete) = upload {
-        let (now, subject) = (cloud.context.now(), format!("{name} from {device}"));
-        let event = audit::files::event(now, KeyId::default(), Action::DropFile, &region, &subject);
+        let subject = format!("drop_file: {name} from {device}");
         let request = Digest::of_value(&(&region, &subject, delete));
+        let event = event(&cloud, KeyId::default(), &region, subject);
         Box::pin(cloud.audit.noted(request, event, async { Ok(()) })).await?;
         reply.headers_mut().insert(DROPPED_HEADER, HeaderValue::from_static("1"));
     }

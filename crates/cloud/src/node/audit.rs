@@ -288,7 +288,6 @@ fn entry(
     Event { at, key, action, region, subject, other_regions }: Event,
     control: &Control,
 ) -> AuditEntry {
-    let (action, subject) = crate::audit::files::unpack(action, subject);
     let key_id = (key != KeyId::default()).then(|| key.to_string());
     let is_about_key = matches!(action, Action::CreateKey | Action::RevokeKey);
     let named =

@@ -7,7 +7,9 @@ use axum::body::Body;
 use cellsync_cloud::api::{FileName, IDEMPOTENCY_KEY};
 use cellsync_cloud::{FileStore, Tuning};
 use cellsync_protocol::files::{DROPPED_HEADER, PieceHead, piece_path, upload_path};
+use cellsync_store::stored;
 use futures::TryStreamExt;
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
 use tokio::join;
@@ -111,6 +113,24 @@ impl Site {
         paths.filter(|path| path.starts_with("inbox/") || path.starts_with("shared/")).collect()
     }
 
+    /// Where the place's identity is, and the cloud's copy.
+    fn identities(&self) -> [(&dyn ObjectStore, Path); 2] {
+        [
+            (&*self.store.objects, "identity".into()),
+            (&*self.cluster.objects, "files-identity".into()),
+        ]
+    }
+
+    /// The check that release 0.5.0 makes before each write, which takes damage for a match.
+    async fn lets_0_5_0_write(&self) -> bool {
+        let mut both = Vec::new();
+        for (store, path) in self.identities() {
+            let bytes = store.get(&path).await.unwrap().bytes().await.unwrap();
+            both.extend(stored::open::<[u8; 16]>(&path, &bytes).map(|(identity, _)| identity));
+        }
+        both.len() < 2 || both[0] == both[1]
+    }
+
     /// Stores an object behind the node's back.
     async fn plant(&self, path: String, bytes: &'static [u8]) {
         self.store.dates.as_ref().unwrap().note_written(path.clone());
@@ -183,11 +203,12 @@ async fn a_delete_by_name_beats_a_share_and_an_upload_and_only_a_put_undoes_it()
     let audit = site.node.get("/v1/audit").await;
     let entries = audit["entries"].as_array().unwrap().iter();
     let mut about_it = Vec::from_iter(entries.filter_map(|entry| {
-        let rest = entry["subject"].as_str()?.strip_prefix(&site.name.to_string())?;
-        Some(format!("{}{rest}", entry["action"].as_str()?))
+        let about = entry["subject"].as_str()?.split_once(&site.name.to_string())?;
+        assert_eq!(entry["action"], "change", "the clients of 0.5.0 know no action for files");
+        Some(format!("{}NAME{}", about.0, about.1))
     }));
     about_it.sort();
-    assert_eq!(about_it, ["delete_files", "drop_file from t", "share_files"]);
+    assert_eq!(about_it, ["delete_files: NAME", "drop_file: NAME from t", "share_files: NAME"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -243,6 +264,19 @@ async fn a_large_delete_by_age_takes_pages_or_is_refused_whole() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_by_age_reads_no_mark_of_a_file_that_is_neither_old_nor_new() {
+    let site = Site::new().await;
+    site.put().await;
+    *site.store.slow_names.lock() = Some(("marks/", seconds(1)));
+    for (day, has_read) in [(1, true), (3, false), (89, false), (91, true)] {
+        site.set_day(day);
+        let began = tokio::time::Instant::now();
+        assert_eq!(site.delete_old().await, u64::from(day > 90));
+        assert_eq!(began.elapsed() >= seconds(1), has_read, "on day {day}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_that_is_revoked_while_its_delete_lists_deletes_nothing() {
     let site = Site::new().await;
     site.put().await;
@@ -279,9 +313,37 @@ async fn beside_a_node_of_0_5_0_deletes_are_refused_and_its_writes_count() {
     assert_eq!(site.post("/delete", site.by_name().to_string(), "").await.0, 409);
     site.plant(format!("shared/north/{}", site.name), PHOTO).await;
     assert_eq!(site.readers().await, [true; 2]);
+    // It may only be paused, with a write under way.
     old.abort();
     wait(60).await;
+    assert_eq!(site.post("/delete", site.by_name().to_string(), "").await.0, 409);
+    assert!(site.lets_0_5_0_write().await);
+    wait(720).await;
     assert_eq!((site.delete(site.by_name()).await, site.copies().await), (1, vec![]));
+    assert!(!site.lets_0_5_0_write().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_write_keeps_0_5_0_out_again_whatever_has_become_of_the_identities() {
+    let site = Site::new().await;
+    site.put().await;
+    let [(files, own), (records, copy)] = site.identities();
+    for (store, path, other, others_path) in
+        [(files, &own, records, &copy), (records, &copy, files, &own)]
+    {
+        let read = async |store: &dyn ObjectStore, path| store.get(path).await?.bytes().await;
+        let mut flipped = read(store, path).await.unwrap().to_vec();
+        flipped[12] ^= 1;
+        for bytes in [flipped, read(other, others_path).await.unwrap().to_vec()] {
+            assert!(!site.lets_0_5_0_write().await);
+            store.put(path, bytes.into()).await.unwrap();
+            assert_eq!((site.lets_0_5_0_write().await, site.readers().await), (true, [true; 2]));
+            site.put().await;
+        }
+    }
+    // As in a store that is restored from a backup.
+    records.delete(&copy).await.unwrap();
+    assert_eq!((site.upload().await, site.lets_0_5_0_write().await), (true, false));
 }
 
 #[tokio::test(start_paused = true)]

@@ -978,6 +978,10 @@ paths:
                 properties:
                   versions: {$ref: "#/components/schemas/Versions"}
                   faults: {type: array, items: {type: string}, description: Any damage that the restored store still has.}
+                  left_out:
+                    type: array
+                    items: {type: object}
+                    description: If it has given up a slot, the writes to that region that must not be repeated, as `cellsync restore` prints them.
         "202": {$ref: "#/components/responses/Running"}
         default: {$ref: "#/components/responses/Error"}
   /v1/verify:
@@ -1240,8 +1244,7 @@ components:
         key_id: {type: [string, "null"]}
         action:
           enum: [change, import, promote, ack, rollback, set_region, delete_region, set_collection, enroll,
-                 reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device,
-                 share_files, delete_files, drop_file]
+                 reassign, revoke, wipe, create_key, revoke_key, retrain, restore, set_device]
         region: {type: [string, "null"], description: "The region written to, or the device's first."}
         other_regions: {type: array, items: {type: string}, description: "The device's other regions, and those that the write took from it. Absent if there are none."}
-        subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name. For files, their names or their age."}
+        subject: {type: [string, "null"], description: "The device's name, or the name of the key made or revoked, or its id if it has no name. A `change` has one only if it is about files: `share_files: `, `delete_files: ` or `drop_file: `, and their names or their age."}

@@ -64,6 +64,9 @@ pub struct Restored {
     /// The damage that the restored store still has, as `verify` lists it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<String>,
+    /// The writes of the back office that must not be repeated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<LeftOut>,
 }
 
 /// What a restore carried over from the lost store.
@@ -87,12 +90,9 @@ pub struct Carried {
     /// What a snapshot had taken by itself, and has kept in place of the lost store's writes.
     #[serde(default)]
     pub kept: Vec<String>,
-    /// The lost writes of the back office that must not be repeated.
-    #[serde(default)]
-    pub left_out: Vec<LeftOut>,
 }
 
-/// Writes that a restore has dropped, and whose repeats would undo what came after them.
+/// Writes whose repeats after a restore would undo what came after them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeftOut {
     /// Their region.
@@ -100,7 +100,7 @@ pub struct LeftOut {
     /// Their id, unless they are all the writes between the two versions.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<String>,
-    /// What came after them.
+    /// Why they must not be repeated.
     pub cause: Supersession,
     /// If there is one, they are only those that made a higher version.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -110,10 +110,12 @@ pub struct LeftOut {
     pub before_version: Option<u64>,
 }
 
-/// What has come after the writes that are [`LeftOut`].
+/// Why writes are [`LeftOut`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Supersession {
+    /// The restored store has them.
+    Kept,
     /// The back office or a tablet has deleted the id.
     Deleted,
     /// A tablet has captured the id anew, or a snapshot has taken a write to it.

@@ -32,3 +32,13 @@ def procedures() -> dict[str, list[Step]]:
 def left_out(printed: str) -> list[dict]:
     """The writes that a restore has told its operator not to repeat."""
     return [json.loads(it) for it in re.findall(r"^leave out: (.*)", printed, flags=re.MULTILINE)]
+
+
+def is_left_out(printed: str, region: str, id_: str | None, version: int) -> bool:
+    """Whether one of those is the write to an id that made `version`."""
+    return any(
+        it["region"] == region
+        and it.get("id", id_) == id_
+        and it.get("after_version", 0) < version < it.get("before_version", 2**64)
+        for it in left_out(printed)
+    )

@@ -18,7 +18,7 @@ from dataclasses import dataclass
 
 from boots import PHOTO, close
 from bucket import attempt, node_on, staged
-from manual import left_out, procedures
+from manual import is_left_out, procedures
 from rig import reserve_port, status_of
 from steps import CONTROL, lines
 
@@ -148,12 +148,7 @@ class Site:
         node.start()
 
     def is_named(self, write):
-        return any(
-            it["region"] == write.region
-            and it.get("id", write.id) == write.id
-            and it.get("after_version", 0) < write.version < it.get("before_version", 2**64)
-            for it in left_out(self.printed)
-        )
+        return is_left_out(self.printed, write.region, write.id, write.version)
 
     def repeat_dropped_writes(self):
         for write in self.journal:

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use cellsync::SyncOptions;
-use cellsync_cloud::api::{Carried, Promoted, Written};
+use cellsync_cloud::api::{Carried, LeftOut, Promoted, Written};
 use http::StatusCode;
 use object_store::memory::InMemory;
 use serde_json::{Value, json};
@@ -37,7 +37,8 @@ struct Operator<'a> {
     newest_version: u64,
     /// Oldest first.
     backups: Vec<Backup>,
-    lost_stores: Vec<Arc<InMemory>>,
+    /// Each with the writes that its restore has left out.
+    lost_stores: Vec<(Arc<InMemory>, Vec<LeftOut>)>,
 }
 
 struct Backup {
@@ -239,8 +240,8 @@ impl Operator<'_> {
         if self.run.interrupts(self.run.restore_after(&lost, false)).await {
             self.run.restart_nodes().await?;
         }
-        self.carry_over(lost.clone()).await?;
-        self.lost_stores.push(lost);
+        let (_, left_out) = self.carry_over(lost.clone()).await?;
+        self.lost_stores.push((lost, left_out));
         self.history.restore(kept);
         let lost = self.versions.extract_if(.., |(answered, _)| *answered > version);
         self.void_versions.extend(lost.map(|(version, _)| version));
@@ -248,19 +249,28 @@ impl Operator<'_> {
     }
 
     async fn restore_again(&mut self) -> Result<()> {
-        let Some(lost) = self.run.world.sim.pick(&self.lost_stores) else { return Ok(()) };
-        // It may list again what the restored store has kept of its own, and what must not be repeated.
-        let again = self.carry_over(lost.clone()).await?;
-        let again = Carried { kept: Vec::new(), left_out: Vec::new(), ..again };
+        let Some((lost, first)) = self.run.world.sim.pick(&self.lost_stores) else { return Ok(()) };
+        let (again, left_out) = self.carry_over(lost.clone()).await?;
+        // It names more if the restored store has written since, and others after a later restore.
+        if self.lost_stores.last().is_some_and(|(last, _)| Arc::ptr_eq(last, lost)) {
+            let forgotten = first.iter().find(|it| !left_out.iter().any(|now| covers(now, it)));
+            ensure!(
+                forgotten.is_none(),
+                "a second restore has {left_out:?}, without {forgotten:?}"
+            );
+        }
+        // It may list again what the restored store has kept of its own.
+        let again = Carried { kept: Vec::new(), ..again };
         ensure!(again == Carried::default(), "a second restore carried {again:?}");
         Ok(())
     }
 
-    async fn carry_over(&self, lost: Arc<InMemory>) -> Result<Carried> {
+    async fn carry_over(&self, lost: Arc<InMemory>) -> Result<(Carried, Vec<LeftOut>)> {
         let restored = self.run.restore_after(&lost, false).await?;
         sleep(NEWS_OF_CLOSURE).await;
         self.run.world.sim.trace(format_args!("{restored:?}"));
-        restored.carried.context("a restore doesn't say what it has carried over")
+        let carried = restored.carried.context("a restore doesn't say what it has carried over")?;
+        Ok((carried, restored.left_out))
     }
 
     /// Checks the cloud, and those tablets that happen to sync.
@@ -291,4 +301,13 @@ impl Operator<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether `wide` names every write that `narrow` does.
+fn covers(wide: &LeftOut, narrow: &LeftOut) -> bool {
+    let end = |it: &LeftOut| it.before_version.unwrap_or(u64::MAX);
+    wide.region == narrow.region
+        && (wide.id.is_none() || wide.id == narrow.id)
+        && wide.after_version <= narrow.after_version
+        && end(wide) >= end(narrow)
 }

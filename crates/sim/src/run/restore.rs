@@ -161,11 +161,12 @@ impl Run {
         sim.trace(format_args!("{restored:?}"));
         let carried = restored.carried.context("a restore doesn't say what it has carried over")?;
         if carried.faults.is_empty() && !self.world.short_retention && sim.chance(0.5) {
-            let mut again = self.restore_after(&lost, false).await?.carried;
+            let Restored { carried: mut again, left_out, .. } =
+                self.restore_after(&lost, false).await?;
+            let first = restored.left_out;
+            ensure!(left_out == first, "a second restore leaves out {left_out:?}, not {first:?}");
             // It may list the snapshot's own writes once more.
             again.iter_mut().for_each(|again| again.kept.retain(|it| !carried.kept.contains(it)));
-            // Nor is it news which writes the operator must not repeat.
-            again.iter_mut().for_each(|again| again.left_out.clear());
             ensure!(again == Some(Carried::default()), "a second restore carried {again:?}");
         }
         sleep(NEWS_OF_CLOSURE).await;

@@ -110,8 +110,13 @@ impl Cloud {
         let theirs = &lost.control.state;
         let served = theirs.collection().map(|_| lost.cloud.served(theirs, name)).transpose()?;
         // An earlier run may have grafted slots, and have stopped before it could name anything.
-        let mut rewrites = Rewrites::default();
-        if let Some(first) = backup.state.lost_times.start_of_graft_up_to(start) {
+        let first_grafted = backup.state.lost_times.start_of_graft_up_to(start);
+        let kept = match common {
+            Some(_) => version_before(&own, &backup, first_grafted.unwrap_or(start + 1)).await?,
+            None => 0,
+        };
+        let mut rewrites = Rewrites::after(kept);
+        if let Some(first) = first_grafted {
             let mut slots = log.acts(first.max(floor)..=start);
             while let Some(slot) = slots.try_next().await? {
                 for logged in &slot.acts {
@@ -261,7 +266,7 @@ impl Cloud {
                 region.common = Some(end.slot);
             }
             let written_since = Box::pin(self.salvage(&region, lost, false, report)).await?;
-            report.carried.left_out.extend(region.rewrites.left_out(&region.name, &written_since));
+            report.left_out.extend(region.rewrites.left_out(&region.name, &written_since));
             let slots = region.head.state.deleted_slot..=region.head.slot;
             let faults =
                 Box::pin(own.carry_conflicts(&region.log, slots, region.first_salvaged)).await?;
@@ -301,6 +306,15 @@ impl Cloud {
         }
         Ok(())
     }
+}
+
+/// The version that a log had before a `slot`, which may be the one after its `head`. It is 0 if that
+/// can't be read.
+async fn version_before(region: &Region, head: &Head, slot: u64) -> Result<u64> {
+    if slot > head.slot {
+        return Ok(head.state.version);
+    }
+    Ok(region.log().readable_slot(slot).await?.map_or(0, |slot| slot.entry.version))
 }
 
 /// What shows that a lost log, which looks whole, has lost its last slots.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cellsync_admin::{Carried, Restore};
+use cellsync_admin::{Carried, LeftOut, Restore};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, Ticket};
 use cellsync_store::log::{ATTEMPTS, Divergence, Tip, is_passed_over};
@@ -55,20 +55,21 @@ pub(super) enum RestoredStore {
 /// What the restore has done, and whether it may go on past what it can't carry over.
 pub(super) struct Report {
     pub carried: Carried,
+    pub left_out: Vec<LeftOut>,
     accepts_loss: bool,
 }
 
 impl Report {
     fn new(accepts_loss: bool) -> Report {
-        Report { carried: Carried::default(), accepts_loss }
+        Report { carried: Carried::default(), left_out: Vec::new(), accepts_loss }
     }
 
     /// Takes in the reports of some regions' jobs, and returns their outcomes.
     fn absorb<T>(&mut self, done: Vec<(T, Report)>) -> Vec<T> {
-        let absorb = |(outcome, Report { carried, .. })| {
+        let absorb = |(outcome, Report { carried, left_out, .. })| {
             self.count(&carried);
             self.carried.kept.extend(carried.kept);
-            self.carried.left_out.extend(carried.left_out);
+            self.left_out.extend(left_out);
             carried.faults.into_iter().for_each(|fault| self.list(fault));
             outcome
         };
@@ -147,7 +148,7 @@ impl Cloud {
         Restore { accept_loss: accepts_loss, drill, .. }: Restore,
         author: Author,
         issued: &mut Issued,
-    ) -> Result<(Carried, u64, Option<String>)> {
+    ) -> Result<(Report, u64, Option<String>)> {
         // The examination lists every loss, and only then stops.
         let mut report = Report::new(true);
         // A damaged authority is replaced further down, and notes of requests hold no write.
@@ -216,7 +217,7 @@ impl Cloud {
             }));
         }
         report.absorb(self.side_by_side(control, jobs).await?);
-        Ok((report.carried, if is_merged { theirs.restored_version() } else { 0 }, audit_fault))
+        Ok((report, if is_merged { theirs.restored_version() } else { 0 }, audit_fault))
     }
 
     /// A note that both stores have is newer in the lost one, unless this one has served.

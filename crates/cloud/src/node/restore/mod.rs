@@ -7,6 +7,7 @@
 //! Each step can be made again, so an interrupted restore is finished by running it once more.
 
 mod awaited;
+mod given_up;
 mod guards;
 mod lost_notes;
 mod lost_region;
@@ -23,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(super) use awaited::AwaitedRestore;
-use cellsync_admin::{Action, Restore, Restored};
+use cellsync_admin::{Action, Restore, Restored, Supersession};
 use cellsync_protocol::Digest;
 use cellsync_region::{Author, KeyId, Write};
 use cellsync_store::IDENTITY;
@@ -101,13 +102,11 @@ impl Cloud {
             damage = Box::pin(self.mend_from(lost)).await?;
         }
         let mut issued = Issued { version: above, ..Issued::default() };
-        let lost_ends = match accept_loss {
-            true => {
-                let unreadable = Box::pin(self.accept_unreadable_slots()).await?;
-                [unreadable, Box::pin(self.accept_lost_ends(&mut issued)).await?].concat()
-            }
-            false => Vec::new(),
-        };
+        let (mut losses, mut left_out) = (Vec::new(), Vec::new());
+        if accept_loss {
+            (losses, left_out) = Box::pin(self.accept_unreadable_slots()).await?;
+            losses.extend(Box::pin(self.accept_lost_ends(&mut issued)).await?);
+        }
         Box::pin(self.check_whole()).await?;
 
         let restore = async {
@@ -120,7 +119,15 @@ impl Cloud {
                 None => None,
             };
             let (carried, merged_version, audit_fault) = match outcome {
-                Some((carried, version, fault)) => (Some(carried), version, fault),
+                Some((mut report, version, fault)) => {
+                    // Both logs may have had the slots that were given up.
+                    let has_gap = |region: &str| left_out.iter().any(|it| it.region == region);
+                    report
+                        .left_out
+                        .retain(|it| it.cause != Supersession::Kept || !has_gap(&it.region));
+                    left_out.extend(report.left_out);
+                    (Some(report.carried), version, fault)
+                }
                 None => (None, 0, None),
             };
             // The audit may have read slots that are lost, and would skip the next of their numbers.
@@ -165,8 +172,8 @@ impl Cloud {
             )
             .await?;
             store.mark_restored().await?;
-            let faults = [lost_ends, faults, Vec::from_iter(audit_fault)].concat();
-            Ok(Restored { versions, carried, faults })
+            let faults = [losses, faults, Vec::from_iter(audit_fault)].concat();
+            Ok(Restored { versions, carried, faults, left_out })
         };
         self.begin_audit().await?;
         self.audited(command, None, Box::pin(restore)).await
@@ -193,23 +200,6 @@ impl Cloud {
             |name: String| async move { self.region(&name).log().remove_unfinished_graft().await };
         all_at_once(names.into_iter().map(remove).collect()).await?;
         self.control.remove_unfinished_graft().await
-    }
-
-    /// Gives up the slots that keep regions from being read or published, and names them.
-    async fn accept_unreadable_slots(&self) -> Result<Vec<String>> {
-        let control = &self.control.refresh().await?.state;
-        let give_up = |name: String| async move {
-            let (published, _) = self.last_published(control, &name).await?;
-            let slots = self.region(&name).give_up_unreadable_slots(published).await?;
-            let loss = |slot| {
-                format!("{name} has lost the writes in its slot {slot}, which can't be read")
-            };
-            Ok(Vec::from_iter(slots.into_iter().map(loss)))
-        };
-        // Other damage is for a later step to report.
-        let jobs =
-            control.regions.iter().map(|name| Box::pin(give_up(name.clone())).map(unless_damaged));
-        Ok(all_at_once(jobs.collect()).await?.into_iter().flatten().flatten().collect())
     }
 
     /// Takes back what regions have published from slots that are lost, and lists those regions.

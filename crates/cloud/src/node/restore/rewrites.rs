@@ -1,7 +1,8 @@
-//! The lost writes of the back office that must not be repeated.
+//! The writes of the back office that must not be repeated.
 //!
 //! A restore drops upserts, patches and imports, and the operator makes them again. A repeat is a new
-//! write, so it would undo whatever came after the original and was carried over.
+//! write, so it would undo whatever came after the original and was carried over. Only the restore knows
+//! that, and where the writes that it has kept end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +44,8 @@ struct Import {
 /// What a lost log has done to the ids of its dropped writes.
 #[derive(Default)]
 pub(super) struct Rewrites {
+    /// The restored store has every write up to this version.
+    kept_version: u64,
     /// Oldest first, and without the rows of imports.
     by_id: BTreeMap<String, Vec<Write>>,
     imports: Vec<Import>,
@@ -65,6 +68,17 @@ impl Import {
 }
 
 impl Rewrites {
+    pub fn after(kept_version: u64) -> Rewrites {
+        Rewrites { kept_version, ..Rewrites::default() }
+    }
+
+    /// The same if writes to any ids may have been lost right after that version.
+    pub fn after_gap(kept_version: u64) -> Rewrites {
+        let version = kept_version + 1;
+        let imports = vec![Import { version, timestamps: Timestamps::default(), keys: None }];
+        Rewrites { imports, dropped_versions: [version].into(), ..Rewrites::after(kept_version) }
+    }
+
     /// Takes in the next act of the lost log, whose region is `served` if its collection has records.
     pub async fn note(&mut self, logged: &LoggedAct, served: Option<&Served>) -> Result<()> {
         let LoggedAct { act, version, timestamps, is_promotion, is_repeat, .. } = logged;
@@ -149,6 +163,9 @@ impl Rewrites {
         }
         if self.dropped_versions.first().is_some_and(|&first| first < self.deleted_at) {
             all.push(entry(None, Supersession::RegionDeleted, None, Some(self.deleted_at)));
+        }
+        if self.kept_version > 0 {
+            all.push(entry(None, Supersession::Kept, None, Some(self.kept_version + 1)));
         }
         all.reverse();
 

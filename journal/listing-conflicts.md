@@ -21,7 +21,7 @@ A tablet's clock passes every time that it hears of. So a write surely follows a
 
 A check that fails gets 503, so the sync doesn't end. The next one has half as many keys.
 
-After a lossy restore, the back office's writes beat what is sent again, which is no conflict. But a write that no lost history had confirmed [may be no resend](bugs/open-earlier-opens-corrections-lose.md). It is always checked, and listed if it meets the back office's, whichever wins.
+After a lossy restore, the back office's writes beat what is sent again, and [the log shows each add that loses so](bugs/repeated-delete-ended-a-later-capture.md). A write that no lost history had confirmed [may be no resend](bugs/open-earlier-opens-corrections-lose.md). It is always checked, and listed if it meets the back office's, whichever wins.
 
 A conflict is settled by a higher write, or by an equal one in a later slot, which the listing looks up. Its object goes when its slot is collected.
 

@@ -37,6 +37,8 @@ pub struct KeptWrite {
     pub(super) effect: Effect,
     /// None of the device's adds in earlier slots has a higher time.
     pub(super) earlier_adds_up_to: u64,
+    /// If it is the back office's, it was made to beat what a restore had lost, up to this time.
+    pub(super) floor: u64,
     pub(super) is_undone: bool,
     pub(super) is_promotion: bool,
     /// Whether it was logged again behind the resend before it.
@@ -116,6 +118,7 @@ impl KeptWrite {
             version,
             effect: Effect::Whole,
             earlier_adds_up_to: u64::MAX,
+            floor: 0,
             is_undone: false,
             is_promotion: false,
             is_repeat: false,
@@ -233,6 +236,7 @@ impl Replay {
                     let write = KeptWrite {
                         effect,
                         earlier_adds_up_to: if is_new { timestamp.time } else { u64::MAX },
+                        floor: timestamps.floor(),
                         is_promotion: is_promotion || !timestamp.is_of_cloud(),
                         is_repeat: repeats.contains(&version),
                         ..new(kind, timestamp)

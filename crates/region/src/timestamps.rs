@@ -142,6 +142,11 @@ impl Timestamps {
         &self.by_device
     }
 
+    /// It is 0 unless a restore has lost writes.
+    pub(super) fn floor(&self) -> u64 {
+        self.floor.unwrap_or(0)
+    }
+
     pub(super) fn by_id(&self) -> &BTreeMap<String, Timestamp> {
         &self.kept
     }

@@ -2,6 +2,9 @@
 //!
 //! A folder that knows an id refuses other content for it, so the later add was blind. That needs no
 //! word from any tablet, and no work while uploads are logged: whoever asks searches the index of ids.
+//!
+//! An add that is sent again after a lossy restore also clashes with a write of the back office's that
+//! has beaten it. That may repeat one which came before the add, and only the lost log knew.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,9 +67,9 @@ pub(super) fn clashes(id: &str, writes: &[KeptWrite]) -> Vec<Clash> {
             let beaten =
                 Vec::from_iter(adds[..rank].iter().filter(is_rival).map(|&it| &writes[it]));
             let is_beaten = adds[rank..].iter().any(|it| is_rival(&it));
-            let Some(write) = second.name.filter(|_| is_beaten || !beaten.is_empty()) else {
-                continue;
-            };
+            let is_overtaken = writes[..at].iter().any(|it| it.has_overtaken(second));
+            let has_clash = is_beaten || is_overtaken || !beaten.is_empty();
+            let Some(write) = second.name.filter(|_| has_clash) else { continue };
             let in_force = writes[..=at].iter().filter(|it| !it.is_undone);
             let highest = in_force.map(|it| it.timestamp).fold(second.timestamp, Timestamp::max);
             let settles = |later: &KeptWrite| later.can_settle() && later.timestamp.beats(highest);
@@ -93,6 +96,15 @@ pub(super) fn clashes(id: &str, writes: &[KeptWrite]) -> Vec<Clash> {
         }
     }
     all
+}
+
+impl KeptWrite {
+    /// Whether it is the back office's, and beats an `add` which a restore may have lost.
+    fn has_overtaken(&self, add: &KeptWrite) -> bool {
+        (1..=self.floor).contains(&add.timestamp.time)
+            && self.timestamp > add.timestamp
+            && self.can_settle()
+    }
 }
 
 fn differ(a: &KeptWrite, b: &KeptWrite) -> bool {
@@ -235,6 +247,14 @@ impl Replay {
     ) -> Result<Histories> {
         let kept = self.kept_slots(head).await?;
         let mut all = self.histories(ids, kept.clone(), Unpack::Hashes, usize::MAX).await?;
+        if *kept.start() <= head.state.deleted_slot.max(1) {
+            // If an id has had nothing else, the back office can only have meant that very add.
+            for writes in all.by_id.values_mut() {
+                if writes.iter().filter(|it| it.floor == 0).count() == 1 {
+                    writes.iter_mut().for_each(|it| it.floor = 0);
+                }
+            }
+        }
         let mut doubted = Vec::from_iter(all.by_id.keys().filter(|_| *kept.start() > 1).cloned());
         while !doubted.is_empty() {
             let lowest = |id: String| {

@@ -348,6 +348,34 @@ async fn a_write_from_before_a_lossy_restore_is_listed_though_it_beats_the_back_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_confirmed_capture_that_loses_to_a_repeated_delete_after_a_lossy_restore_is_listed() {
+    for mode in ["share", "hold"] {
+        let mut site = Site::new(mode).await;
+        let tablet = site.tablet().await;
+        tablet.add([100, 101]);
+        tablet.sync().await;
+        let backup = site.store.fork();
+        site.delete(&["t/100", "t/101"]).await;
+        tablet.sync().await;
+        tablet.try_add("100", 200).unwrap();
+        tablet.add([102]);
+        tablet.sync().await;
+        advance(MINUTE).await;
+        site.go_back_to(backup).await;
+        site.call("POST", "restore", json!({"accept_loss": true})).await;
+        site.delete(&["t/100", "t/101"]).await;
+        tablet.sync().await;
+        assert_eq!(listed(&site, "r").await, ["t/100"], "{mode}");
+
+        let asked = json!({"ids": ["t/100"], "writes": true});
+        let found = site.call("POST", "regions/r/captures/lookup", asked).await;
+        assert_eq!(found["ids"][0]["writes"][1]["payload"], 200, "{mode}");
+        site.delete(&["t/100"]).await;
+        assert_eq!(listed(&site, "r").await, [""; 0], "{mode}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_collection_removes_the_conflicts_that_an_earlier_one_has_left() {
     let site = Site::new("share").await;
     let (lost, _spare) = lost_and_spare(&site).await;

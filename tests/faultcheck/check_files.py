@@ -168,7 +168,8 @@ class Checker:
                 is_down = self.met(call["via"], call["t0"], call["t1"], "power_loss")
                 causes = (429, 503) if who == "cloud" else (404,)
                 is_unlisted = who == "cloud" and stored[call["region"], name] > call["t0"]
-                is_told = call["st"] in causes or is_down or is_unlisted
+                # A node whose disk is away may give any error, but can't deny a stored file.
+                is_told = call["st"] in causes or (is_down and call["st"] != 404) or is_unlisted
                 self.hold("a read says why not", is_told and '"code"' in call["error"], call)
             if who == "cloud" or not put:
                 continue
@@ -342,7 +343,11 @@ def cases(m):
     yield "a tablet keeps its own files", kept, absent
     yield "a read gives the right bytes", find("read", is_own), {"got": "0"}
     yield "a read says why not", kept, absent | {"st": 500}
-    yield "a read says why not", find("read", lambda c: c["region"]), absent
+    yield (
+        "a read says why not",
+        find("read", lambda c: c["region"] and c["t0"] > last["t1"]),
+        absent,
+    )
     yield (
         "a tablet reads only its shared files",
         find("read", lambda c: c["who"] == "f2"),

@@ -22,6 +22,7 @@ mod conditional;
 mod conflicts;
 mod entry;
 mod exactly_once;
+mod expired_promotions;
 mod feed;
 mod fences;
 mod frames;

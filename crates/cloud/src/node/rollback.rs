@@ -1,6 +1,7 @@
 //! Rolling a region back to an earlier version.
 
 use cellsync_region::{Ticket, Write};
+use cellsync_store::overtaken;
 
 use super::Cloud;
 use crate::control::Control;
@@ -33,6 +34,8 @@ impl Cloud {
             }
             served.log().check_version(&head, to).await?;
             publication.check_rollback(to, history).await?;
+            let expired = Box::pin(history.expired_promotions(&head, to, &served)).await;
+            check_loses_no_capture(to, &expired.map_err(overtaken)?)?;
         }
         // A repeat of the request may reach a node of 0.4.0, which confirms it with no note.
         let awaits_note = self.cluster.is_of_one_build();
@@ -40,4 +43,14 @@ impl Cloud {
         // The log holds only the version's number, so a rollback is confirmed by its publication.
         self.publish_rollback(control, region, to, version).await
     }
+}
+
+/// Refuses a rollback `to` a version from before some promotions of `expired` captures.
+fn check_loses_no_capture(to: u64, expired: &[(u64, String)]) -> Result<()> {
+    let Some((version, id)) = expired.iter().max() else { return Ok(()) };
+    Err(Error::gone(format!(
+        "a rollback to version {to} would erase {} promoted captures that have expired from the feed, \
+         such as {id}: roll back to version {version} or a later one, or undo the mistake by a new write",
+        expired.len()
+    )))
 }

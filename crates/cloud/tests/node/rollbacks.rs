@@ -224,7 +224,8 @@ async fn a_rollback_away_from_a_damaged_version_stops_no_region() {
             answers.insert(status);
         }
     }
-    assert_eq!(answers, BTreeSet::from([200, 410, 500]));
+    // None is refused for good, as its check makes the blobs that it meets again.
+    assert_eq!(answers, BTreeSet::from([200, 500]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -369,4 +370,41 @@ async fn check_reads_during_a_rollback(megabytes: usize, is_taken_over: bool) {
     assert_eq!((status, count), (if is_taken_over { 503 } else { 200 }, 1001));
     // One pass over the log takes 125 reads in a row, on the virtual clock.
     assert!(longest < 60 * read, "a read waited {longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollback_is_refused_while_it_would_erase_the_only_copy_of_a_promoted_capture() {
+    let (retention, collect_interval) = (seconds(1000), seconds(30));
+    let cluster = Cluster::new(Tuning { retention, collect_interval, ..Tuning::default() });
+    let node = cluster.start().await;
+    node.hold("north").await;
+    let tablet = Tablet::enroll(&node, "t", "north").await;
+    tablet.capture(&node, 1).await;
+    tablet.capture(&node, 2).await;
+    wait(900).await;
+    tablet.capture(&node, 3).await;
+    let good = node.upsert("north", &["good"]).await;
+    let promoted = node.promote_newest(["t/1", "t/2"]).await["version"].take();
+    node.promote_newest(["t/3"]).await;
+    let cursor = node.get("/v1/regions/north/captures").await["next"].take();
+    node.ok("POST /v1/regions/north/captures/ack", json!({"cursor": cursor})).await;
+    tablet.upload(&node, &[], &[Tablet::frame((1, 4), None, &[delete("2")])]).await;
+    wait(500).await;
+    assert_eq!(node.captured("north").await, ["t/3"]);
+
+    let states = async || {
+        let asked = json!({"ids": ["t/1", "t/3"]});
+        let mut found = node.ok("POST /v1/regions/north/captures/lookup", asked).await;
+        [0, 1].map(|at| found["ids"][at]["state"].take())
+    };
+    let (status, refusal) = node.ask(ROLL_BACK, json!({"version": good})).await;
+    let way_on = format!(
+        "1 promoted captures that have expired from the feed, such as t/1: roll back to version {promoted} "
+    );
+    assert!(status == 410 && refusal.to_string().contains(&way_on), "{refusal}");
+    assert_eq!(states().await, ["record", "record"]);
+    node.ok(ROLL_BACK, json!({"version": promoted})).await;
+    assert_eq!(states().await, ["record", "held"]);
+    node.ok("POST /v1/regions/north/changes", json!({"delete": ["t/1"]})).await;
+    node.ok(ROLL_BACK, json!({"version": good})).await;
 }

@@ -362,7 +362,12 @@ impl<S: State> Log<S> {
             checkpoint::save(&self.context.store, &self.checkpoints(), &tip).await?;
             self.floor.raise(keep_from).await?;
         }
-        self.slots.delete_before(self.floor().await?).await?;
+        let floor = self.floor().await?;
+        self.slots.delete_before(floor).await?;
+        if floor > 1 {
+            // Release 0.4.0 made none, and a repair would take what it has collected for lost.
+            self.floor.copy_raises().await?;
+        }
         self.delete_stray_stripes().await
     }
 

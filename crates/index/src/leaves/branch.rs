@@ -67,10 +67,17 @@ impl Leaf {
         Leaf { centroid, number, checks, radius, blobs }
     }
 
-    /// Takes one of its blobs, or does without it.
+    /// Takes one of its blobs from where that lies, or does without it. It must have no new row.
     pub fn set(&mut self, which: usize, blob: Option<Blob>) {
         (self.blobs[which], self.checks[which]) = blob.map(Blob::into_parts).unwrap_or_default();
-        self.radius = Radius::default();
+    }
+
+    /// Takes a list that has just been written, and has this `radius`. The leaf's radius stays known,
+    /// or the next search would have to fetch its base from the disk.
+    pub fn put(&mut self, which: usize, blob: Option<Blob>, radius: f32) {
+        self.set(which, blob);
+        let others = if self.blobs[1 - which].is_empty() { Some(0.0) } else { self.radius() };
+        *self.radius.0.get_mut() = others.map_or(f32::NAN, |it| it.max(radius)).to_bits();
     }
 
     /// A distance from its centroid that no row exceeds, once it has been learnt.

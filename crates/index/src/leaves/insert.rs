@@ -117,10 +117,11 @@ impl Tree {
             .map(|((position, fresh), (_, old))| self.merged(*position, old, fresh, records))
             .collect();
         for (((position, _), (which, _)), blob) in arrivals.iter().zip(olds).zip(blobs) {
-            self.put(*position, which, &blob, store)?;
+            // The delta goes first, so that the new base alone sets the radius.
             if which == Leaf::BASE {
                 self.put(*position, Leaf::DELTA, &[], store)?;
             }
+            self.put(*position, which, &blob, store)?;
         }
         Ok(())
     }

@@ -64,7 +64,7 @@ impl Tree {
         let stored = |NewLeaf { centroid, blob }| {
             let mut leaf = Leaf::bare(self.take_number(), centroid);
             let id = BlobId { kind: LISTS[Leaf::BASE], number: leaf.number };
-            leaf.set(Leaf::BASE, Some(store.put_blob(id, &blob)?));
+            leaf.put(Leaf::BASE, Some(store.put_blob(id, &blob)?), self.radius_of(&blob));
             Ok(leaf)
         };
         leaves.into_iter().map(stored).collect()

@@ -150,6 +150,13 @@ impl Tree {
         }
     }
 
+    /// How many rows lie in branches that have no planes, and are worth them.
+    pub fn unplaned_rows(&self) -> usize {
+        let bare = self.branches.iter().filter(|it| it.cover.is_none());
+        let worthwhile = bare.filter(|it| Cover::is_due(None, &it.leaves));
+        worthwhile.flat_map(|it| &it.leaves).map(|leaf| leaf.len(self.width())).sum()
+    }
+
     /// The blobs that searches don't read, since planes answer for them.
     pub fn planed_blobs(&self) -> impl Iterator<Item = BlobId> {
         let covered = self.branches.iter().filter_map(|it| Some((it, it.cover.as_ref()?)));
@@ -197,14 +204,19 @@ impl Tree {
         } else {
             Some(store.put_blob(id, blob)?)
         };
-        let old = self.leaf(position).blobs[which].clone();
+        let (old, radius) = (self.leaf(position).blobs[which].clone(), self.radius_of(blob));
         let Branch { leaves, cover, .. } = self.branch_mut(position.branch);
-        leaves[position.leaf as usize].set(which, stored);
+        leaves[position.leaf as usize].put(which, stored, radius);
         cover.iter_mut().for_each(|cover| cover.note_put(leaves, position.leaf as usize, which));
         let rows = |blob| PostingList::new(blob, self.space.width()).rows.len();
         self.totals.rows = (self.totals.rows + rows(blob)).saturating_sub(rows(&old));
         self.totals.bytes = (self.totals.bytes + blob.len()).saturating_sub(old.len());
         Ok(())
+    }
+
+    /// That of a list which is being stored.
+    pub(super) fn radius_of(&self, list: &[u8]) -> f32 {
+        PostingList::new(list, self.width()).radius(&self.space)
     }
 
     /// Takes the leaves at `gone` out of a branch, with their blobs, and puts `fresh` ones in. The
@@ -317,7 +329,7 @@ impl Tree {
     }
 }
 
-/// Gives a leaf the blobs that the blob store has for it.
+/// Gives a bare leaf the blobs that the blob store has for it.
 pub(super) fn attach(leaf: &mut Leaf, store: &BlobStore) {
     for (which, kind) in LISTS.into_iter().enumerate() {
         leaf.set(which, store.blob(BlobId { kind, number: leaf.number }));

@@ -14,7 +14,7 @@ use crate::region::READ_WRITES;
 use crate::{Error, Result};
 
 /// Where they lay when a view was made.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Unloaded {
     pub log: Log,
     pub space: Space,

@@ -7,6 +7,7 @@
 mod blob_store;
 mod early_checks;
 mod error;
+mod few_records;
 mod filter;
 mod leaves;
 mod lines;
@@ -24,14 +25,15 @@ mod transaction;
 mod words;
 mod writer;
 
-pub use blob_store::ReserveHandle;
+pub use blob_store::{ReserveHandle, is_cache_scarce};
 pub use error::{Error, Result};
+pub use few_records::FewRecords;
 pub use filter::*;
 pub use originals::Original;
 pub use query::*;
 pub use raw_json::RawJson;
 pub use records::{StoredRecord, mean_compression_saving};
-pub use search::{Found, Hit, Originals, Query, Stage, Work, search};
+pub use search::{Found, Hit, Originals, Query, Stage, Work, search, searched_bytes};
 pub use snapshot::{LeanSnapshot, Snapshot};
 pub use transaction::Transaction;
 pub use words::{

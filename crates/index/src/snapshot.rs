@@ -84,7 +84,8 @@ impl Snapshot {
             Vec::from_iter(self.records.members_with_rows().filter(|it| chosen(it.0)));
         members.sort_unstable_by_key(|&(_, row)| row);
         let (mut rest, mut made) = (members.iter(), Vec::with_capacity(members.len()));
-        self.records.visit(members.iter().map(|&(_, row)| row), |row, record| {
+        let rows = Vec::from_iter(members.iter().map(|&(_, row)| row));
+        self.records.visit_in_passing(&rows, |row, record| {
             made.extend(rest.find(|it| it.1 == row).map(|it| read(it.0, record)));
         });
         made

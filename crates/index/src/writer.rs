@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cellsync_codec::Space;
 use cellsync_host::Disk;
 
-use crate::blob_store::{BlobStore, Findings, Garbage, Purpose};
+use crate::blob_store::{BlobStore, Findings, Garbage, Purpose, is_cache_scarce};
 use crate::records::{Draft, Records};
 use crate::search_index::{Maintenance, SearchIndex};
 use crate::{Error, Result, Snapshot, Transaction, early_checks};
@@ -50,6 +50,8 @@ pub struct Index {
     failed_derivations: usize,
     /// How many of the last steps of upkeep only loaded memory.
     loading_steps: usize,
+    /// See [`Index::set_withheld`].
+    is_withheld: bool,
 }
 
 /// What an index takes of the disk.
@@ -113,6 +115,7 @@ impl Index {
             disk,
             failed_derivations: 0,
             loading_steps: 0,
+            is_withheld: false,
         };
         index.apply_findings(&Findings::of_damage(damaged))?;
         // Otherwise a failed page that cost no record leaves answers incomplete until upkeep runs.
@@ -195,6 +198,25 @@ impl Index {
     /// have first call on the memory that its leaves don't need.
     pub fn set_loading(&self, is_loading: bool) {
         self.store.claim().set_loading(is_loading);
+    }
+
+    /// Says whether searches leave it out for now. It then gets no planes, and keeps out of the page cache.
+    pub fn set_withheld(&mut self, is_withheld: bool) {
+        if is_withheld != std::mem::replace(&mut self.is_withheld, is_withheld) {
+            self.store.set_withheld(is_withheld && is_cache_scarce(&*self.disk));
+        }
+    }
+
+    /// How many rows a search would have to scan for want of planes.
+    pub fn unplaned_rows(&self) -> usize {
+        self.last.search_index.unplaned_rows()
+    }
+
+    /// Derives planes until those are no more than `rows`, as far as memory allows.
+    pub fn derive_planes_but_for(&mut self, rows: usize) {
+        while self.unplaned_rows() > rows && self.lacks_planes() {
+            self.derive_planes();
+        }
     }
 
     /// Has the upkeep that only makes search quick wait, rather than leave the disk fewer free `bytes`.

@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_codec::{Cell, Key, Record};
-use cellsync_host::fetch;
+use cellsync_host::{fetch, release};
 use cellsync_protocol::v2::LogPosition;
 use cellsync_protocol::{
     AnchorList, CellMembers, CellRecords, Collection, Kind, Manifest, MemberLists, Message, Pick,
     Proof, RecordLists, Resource, Route, Step, Table, WireError, open, seal, sealed_len, unseal,
 };
 use futures::{Stream, StreamExt, TryFutureExt, stream};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{self, whole_cells};
@@ -69,6 +70,8 @@ pub struct Bundle {
     anchors: Vec<Bytes>,
     /// Each cell's envelopes, with the positions of their records.
     cells: BTreeMap<Cell, Vec<(Range<u32>, Bytes)>>,
+    /// Whether each cell leaves the memory once it has been read.
+    is_streamed: bool,
 }
 
 impl Bundle {
@@ -101,7 +104,12 @@ impl Bundle {
     }
 
     /// Checks a whole file, which is best mapped.
-    pub fn open(mut bytes: Bytes) -> Result<Bundle> {
+    pub fn open(bytes: Bytes) -> Result<Bundle> {
+        Bundle::open_with(bytes, false)
+    }
+
+    /// The same. If it `is_streamed`, it pushes nothing out of memory, but is read from the disk each time.
+    pub fn open_with(mut bytes: Bytes, is_streamed: bool) -> Result<Bundle> {
         let head = next_envelope(&mut bytes)?;
         let times = open::<HeadSection<Times>>(&head).ok().and_then(|section| section.rest);
         let origin = open::<HeadSection<(Times, _)>>(&head).ok().and_then(|section| section.rest.1);
@@ -111,7 +119,7 @@ impl Bundle {
         let table = next_envelope(&mut bytes)?;
         open::<Table>(&table)?;
         let (anchors, cells) = Default::default();
-        let mut bundle = Bundle { head, provenance, origin, table, anchors, cells };
+        let mut bundle = Bundle { head, provenance, origin, table, anchors, cells, is_streamed };
         let (mut count, mut read_ahead) = (0, ReadAhead::new([bytes.clone()]));
         while !bytes.is_empty() {
             if count > 0 && count == bundle.head.manifest.count {
@@ -131,6 +139,9 @@ impl Bundle {
             let start = earlier.last().map_or(0, |(positions, _)| positions.end);
             earlier
                 .push((start..start.saturating_add(list.records.len() as u32), envelope.clone()));
+            if is_streamed {
+                release(&envelope);
+            }
         }
         if count == bundle.head.manifest.count { Ok(bundle) } else { Err(WireError::Cut.into()) }
     }
@@ -170,8 +181,15 @@ impl Bundle {
         Ok(records)
     }
 
+    /// Notes that a cell has been read.
+    fn pass(&self, cell: Cell) {
+        let envelopes = self.cells.get(&cell).filter(|_| self.is_streamed).into_iter().flatten();
+        envelopes.for_each(|(_, envelope)| release(envelope));
+    }
+
     fn members(&self, cell: Cell) -> Result<CellMembers> {
         let digests = self.records(cell)?.iter().map(|r| r.digest().to_le_bytes()).collect();
+        self.pass(cell);
         Ok(CellMembers { cell, digests })
     }
 
@@ -199,12 +217,19 @@ impl Bundle {
                 seal(&MemberLists(cells.iter().map(|&c| self.members(c)).collect::<Result<_>>()?))
             }
             Resource::Records { picks, .. } => {
-                seal(&RecordLists(picks.iter().map(|p| self.picked(p)).collect::<Result<_>>()?))
+                let mut lists = Vec::new();
+                for pick in picks {
+                    lists.push(seal(&RecordLists(vec![self.picked(pick)?])));
+                    self.pass(pick.cell);
+                }
+                let lists = lists.iter().map(|one| Ok(open::<RecordLists>(one)?.0));
+                seal(&RecordLists(lists.flatten_ok().collect::<Result<_>>()?))
             }
             Resource::Proof { picks, .. } => {
                 let mut hashes = Vec::new();
                 for pick in picks {
                     hashes.extend(self.picked(pick)?.records.iter().map(Proof::hash));
+                    self.pass(pick.cell);
                 }
                 seal(&Proof::of(hashes))
             }

@@ -477,9 +477,12 @@ impl Download {
             let count = |bytes, whole| self.arrived.store(before + len * bytes / whole, Relaxed);
             match source.envelopes(&batch.resource) {
                 Some(local) => envelopes.extend(local),
-                None => envelopes.push(
-                    self.staging.fetch_watched(source, &batch.resource, batch.name, &count).await?,
-                ),
+                None => {
+                    let (staging, resource) = (&self.staging, &batch.resource);
+                    envelopes
+                        .push(staging.fetch_watched(source, resource, batch.name, &count).await?);
+                    staging.page_out_behind(resource, envelopes);
+                }
             }
             records += batch.records;
             self.arrived.store(before + len, Relaxed);

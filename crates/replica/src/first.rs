@@ -77,7 +77,7 @@ impl FirstDownload {
     pub fn new(base: &Snapshot, step: &Step, staging: &Staging) -> Option<FirstDownload> {
         let json = step.first.as_ref()?;
         Some(FirstDownload {
-            held: matching(base, &serde_json::from_str(json).ok()?),
+            held: matching(base, &filter_of(step)?),
             step: step.clone(),
             staging: staging.for_first_records(),
             set: MemberSet::Matching(json.clone()),
@@ -152,6 +152,11 @@ impl FirstDownload {
         }
         Ok(())
     }
+}
+
+/// What a step's first records match, unless it has none or that is in a later release's syntax.
+pub(crate) fn filter_of(step: &Step) -> Option<Filter> {
+    serde_json::from_str(step.first.as_ref()?).ok()
 }
 
 /// The records of `base` that match, as a sketch has them.

@@ -5,14 +5,14 @@ use std::sync::{Arc, OnceLock};
 
 use cellsync_codec::{Anchors, CellSum, Space};
 use cellsync_host::{Disk, MemoryDisk};
-use cellsync_index::{Index, LeanSnapshot, Size, Snapshot};
+use cellsync_index::{FewRecords, Index, LeanSnapshot, Size, Snapshot};
 use cellsync_protocol::{CellState, Manifest, Route, Step, WireError, content_digest, open};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::bad_copy::BadCopy;
 use crate::download::{Content, First, Progress};
-use crate::first::FirstPart;
+use crate::first::{self, FirstPart};
 use crate::forecast::{Claim, Lessons};
 use crate::staging::{STAGING_DIR, Staging, give_up_staged};
 use crate::{Download, Error, Part, Result, apply};
@@ -94,6 +94,8 @@ pub struct View {
     pub manifest: Option<Manifest>,
     /// Whether the snapshot is exactly that manifest. With a manifest, false means damage.
     pub complete: bool,
+    /// During a first download, those of the records that were wanted first, unless they are many.
+    pub first_records: Option<FewRecords>,
 }
 
 /// One region's folder. The caller holds its lock.
@@ -107,6 +109,10 @@ pub struct Replica {
     /// How many downloads have ended behind their first records.
     overtakings: u8,
     lessons: Arc<Mutex<Lessons>>,
+    /// As in [`View`].
+    first_records: Option<FewRecords>,
+    /// See [`Replica::set_moving`].
+    is_moving: bool,
 }
 
 impl Replica {
@@ -114,16 +120,42 @@ impl Replica {
     pub fn open(disk: Arc<dyn Disk>, dir: &Path, space: Space) -> Result<Replica> {
         let index = Index::open(disk.clone(), &dir.join(INDEX_DIR), space)?;
         let note = Note::decode(index.snapshot().note())?;
-        index.set_loading(note.manifest.is_none());
-        Ok(Replica {
+        let mut replica = Replica {
             disk,
             dir: dir.to_owned(),
             index,
-            note,
+            note: Note::default(),
             bad_copy: BadCopy::default(),
             overtakings: 0,
             lessons: Arc::default(),
-        })
+            first_records: Some(FewRecords::default()),
+            is_moving: false,
+        };
+        replica.take_note(note);
+        Ok(replica)
+    }
+
+    /// Takes the note of the last commit.
+    fn take_note(&mut self, note: Note) {
+        let is_loading = note.manifest.is_none();
+        // They stay first when the filter changes, or a bundle's step has none.
+        let earlier = self.first_records.take().or(self.version().map(|_| FewRecords::default()));
+        self.first_records = earlier.filter(|_| is_loading).and_then(|earlier| {
+            match note.pending.as_ref().and_then(first::filter_of) {
+                Some(filter) => self.index.snapshot().few_passing(&filter, &earlier),
+                None => Some(earlier),
+            }
+        });
+        self.note = note;
+        self.index.set_loading(is_loading);
+        self.set_moving(self.is_moving);
+    }
+
+    /// Says whether searches still have a region that this one is to replace. While its view has
+    /// [`View::first_records`], they then take only those, and it leaves the memory to the other.
+    pub fn set_moving(&mut self, is_moving: bool) {
+        self.is_moving = is_moving;
+        self.index.set_withheld(is_moving && self.first_records.is_some());
     }
 
     /// Whether the open dropped records that the disk [may yet give](Index::is_provisional).
@@ -158,7 +190,8 @@ impl Replica {
         let snapshot = self.index.snapshot();
         let complete =
             !snapshot.is_damaged() && self.note.describes(snapshot.cells(), snapshot.anchors());
-        View { snapshot, manifest: self.note.manifest.clone(), complete }
+        let (manifest, first_records) = (self.note.manifest.clone(), self.first_records.clone());
+        View { snapshot, manifest, complete, first_records }
     }
 
     /// The version that its records are of, also during a first download.
@@ -175,8 +208,7 @@ impl Replica {
     pub fn forget_version(&mut self) -> Result<()> {
         let note = Note { manifest: None, pending: None, ..self.note.clone() };
         self.index.begin().commit(&note.encode())?;
-        self.index.set_loading(true);
-        self.note = note;
+        self.take_note(note);
         Ok(())
     }
 
@@ -246,7 +278,12 @@ impl Replica {
     }
 
     /// Commits a part. Only the last brings a manifest.
+    ///
+    /// It also derives the planes of the records that the part brings to searches, which would
+    /// otherwise scan them. It leaves all others to upkeep, so that they hold back no delete.
     pub fn install(&mut self, part: Part) -> Result<()> {
+        let is_withheld = self.is_moving && self.first_records.is_some();
+        let unplaned_rows = if is_withheld { 0 } else { self.index.unplaned_rows() };
         let outcome = match self.commit(&part) {
             Err(Error::Index(cellsync_index::Error::FailedRead)) => self.commit(&part),
             outcome => outcome,
@@ -256,6 +293,8 @@ impl Replica {
                 self.overtakings += u8::from(part.is_overtaken);
                 // The commit stands even if this fails, and the next step clears up.
                 let _ = part.free_staged();
+                drop(part);
+                self.index.derive_planes_but_for(unplaned_rows);
                 Ok(())
             }
             Err(
@@ -322,8 +361,7 @@ impl Replica {
             note.claim.record_size = part.record_size;
         }
         change.commit(&note.encode())?;
-        self.index.set_loading(note.manifest.is_none());
-        self.note = note;
+        self.take_note(note);
         Ok(())
     }
 
@@ -340,7 +378,7 @@ impl Replica {
         let mut change = self.index.begin();
         apply::first_records(&change.base(), &mut change, first)?;
         *first.outcome.lock() = Some(change.commit(&note.encode())?.into());
-        self.note = note;
+        self.take_note(note);
         Ok(())
     }
 
@@ -391,7 +429,10 @@ impl Replica {
     pub fn is_busy(&self) -> bool {
         // During a first download, each part would undo the upkeep done after the last.
         let worthwhile = self.note.manifest.is_some() || self.index.snapshot().is_damaged();
-        if worthwhile { self.index.is_busy() } else { self.index.must_free_memory() }
+        match worthwhile {
+            true => self.index.is_busy(),
+            false => self.index.must_free_memory() || self.index.lacks_planes(),
+        }
     }
 
     /// One short step of [`Index::maintain`].

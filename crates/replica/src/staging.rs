@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cellsync_host::files::{self, if_usable, open_or_replace};
-use cellsync_host::{Disk, File};
+use cellsync_host::{Advice, Disk, File};
+use cellsync_index::is_cache_scarce;
 use cellsync_protocol::{
     Digest, HEADER_BYTES, Resource, Route, Step, WireError, sealed_len, unseal,
 };
@@ -18,6 +19,9 @@ use crate::{Error, Result, Source};
 
 /// The folder's name, in a replica's.
 pub(crate) const STAGING_DIR: &str = "staging";
+
+/// So many of the latest batches stay in memory, which gives the disk time to take them.
+const BATCHES_IN_MEMORY: usize = 4;
 
 /// Is told how many bytes of an envelope are here, and of how many.
 type Watcher<'a> = dyn Fn(u64, u64) + Sync + 'a;
@@ -186,6 +190,19 @@ impl Staging {
             return Err(WireError::Malformed("it is not the pack that was asked for").into());
         }
         Ok(bytes)
+    }
+
+    /// Lets the `envelopes` of a long part go from memory, where they would push out what searches
+    /// read. It is called for each that arrives, with its `resource`.
+    pub fn page_out_behind(&self, resource: &Resource, envelopes: &[Bytes]) {
+        if envelopes.len() <= BATCHES_IN_MEMORY || !is_cache_scarce(&*self.disk) {
+            return;
+        }
+        // This starts writing it, since only clean pages can go.
+        if let (Ok(file), Some(newest)) = (self.disk.open(&self.path(resource)), envelopes.last()) {
+            file.advise(0..newest.len() as u64, Advice::Passed);
+        }
+        cellsync_host::release(&envelopes[envelopes.len() - 1 - BATCHES_IN_MEMORY]);
     }
 
     /// Whether any of a download is here.

@@ -109,6 +109,12 @@ impl Core {
         self.regions.load().all.iter().for_each(|region| drop(region.shown_state()));
     }
 
+    /// Tells searches which regions are no longer the device's.
+    pub fn show_former(&self) {
+        let regions = self.regions.load();
+        self.context.view.set_former(regions.former().iter().map(|region| region.name.clone()));
+    }
+
     /// Saves what a crash may lose harmlessly.
     pub fn flush(&self) -> crate::Result<()> {
         self.regions.load().all.iter().try_for_each(|region| region.prepare_to_close())?;
@@ -263,6 +269,7 @@ impl Tablet for Core {
         // A retry must find the add that is still being synced in the old first region.
         let writes = self.writing.write();
         regions.store(Arc::new(Regions::new(all, names.len())));
+        self.show_former();
         self.show_news();
         drop(writes);
         context.upkeep_is_due.notify_one();

@@ -169,6 +169,7 @@ pub fn open(
         _lock,
     };
     core.context.table.lock().finish_open(open_name, core.context.read_clocks(), is_rebuilt);
+    core.show_former();
     core.show_news();
     core.measure_captures();
     if is_converted || is_rebuilt {

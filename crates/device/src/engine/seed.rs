@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cellsync_host::{Advice, Disk};
+use cellsync_index::is_cache_scarce;
 use cellsync_replica::{Bundle, BundleHead, Provenance};
 use pollster::block_on;
 use tokio::time::sleep;
@@ -135,7 +136,10 @@ fn install_file(
         return Ok(());
     }
     let size = bytes.len() as u64;
-    let open = || Bundle::open(bytes.clone()).map_err(|error| unsound(path, &error));
+    let is_streamed =
+        core.context.view.load().count() > 0 && is_cache_scarce(&*core.context.host.disk);
+    let open =
+        || Bundle::open_with(bytes.clone(), is_streamed).map_err(|error| unsound(path, &error));
     match block_on(seed(core, &open()?, watcher, stop)) {
         // The stick may have been pulled out since that check.
         Err(damage @ Error::Damaged(_)) => return open().and(Err(damage)),
@@ -265,7 +269,7 @@ fn has_been_used(core: &Core) -> bool {
     table.has_written()
         || table.homes().any(|(_, home)| home.facts.receipts_through > 0)
         || !regions.former().is_empty()
-        || core.context.view.load().count() > 0
+        || core.context.view.load().held_count() > 0
         || !saved.in_step_ms.is_empty()
         || saved.access != Access::Granted
 }

@@ -61,6 +61,7 @@ pub fn status(core: &Core) -> Status {
 pub fn progress(core: &Core) -> Progress {
     let regions = core.regions.load();
     let target_count = regions.assigned().iter().filter_map(|r| r.target_count()).sum();
-    let (pending, count) = (core.context.table.lock().pending(), core.context.view.load().count());
+    let pending = core.context.table.lock().pending();
+    let count = core.context.view.load().held_count();
     Progress { pending, count, target_count, ..Progress::default() }
 }

@@ -103,10 +103,15 @@ impl Region {
         replica: &mut Replica,
         step: Step,
     ) -> cellsync_replica::Result<Download> {
+        self.tell_of_move(replica);
         let download = replica.begin(step);
         // Its commit may read failed pages again or drop the outlines, which leaves upkeep nothing to show.
         self.show_maintained(replica);
         download
+    }
+
+    fn tell_of_move(&self, replica: &mut Replica) {
+        replica.set_moving(self.context.view.load().is_moving);
     }
 
     /// See [`Replica::forget_version`]. A version with records stays unless the disk has ample room for
@@ -135,6 +140,7 @@ impl Region {
     ) -> Result<cellsync_replica::Result<()>> {
         let mut replica = self.replica.lock();
         let replica = opened(&mut replica)?;
+        self.tell_of_move(replica);
         if part.is_sample() {
             return Ok(self.context.compute(|| replica.install(part)));
         }
@@ -236,6 +242,7 @@ impl Region {
             }
         }
         if let Some(replica) = replica.as_mut() {
+            self.tell_of_move(replica);
             self.tell_of_room(replica)?;
         }
         let busy = replica.as_mut().filter(|replica| replica.is_busy());

@@ -183,6 +183,7 @@ impl Region {
         self.context.view.publish(RegionView {
             name: self.name.clone(),
             records: current.map(|records| records.view.snapshot.clone()),
+            first_records: view.and_then(|view| view.first_records.clone()),
             captures: captures.snapshot.clone(),
             originals: captures.originals.clone(),
             memtable: captures.memtable.clone(),

@@ -5,12 +5,12 @@ mod originals;
 pub mod search;
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arc_swap::{ArcSwap, Guard};
 use cellsync_codec::Key;
-use cellsync_index::{Filter, Original, Snapshot, StoredRecord};
+use cellsync_index::{FewRecords, Filter, Original, Snapshot, StoredRecord};
 use parking_lot::Mutex;
 
 pub use self::originals::LoggedOriginals;
@@ -28,11 +28,13 @@ pub struct Unindexed {
 }
 
 /// One region at one moment. No id is in more than one of its four parts.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RegionView {
     pub name: Arc<str>,
     /// The region's records, if the device has a replica.
     pub records: Option<Snapshot>,
+    /// During their first download, those that are searched in a move. Otherwise all are.
+    pub first_records: Option<FewRecords>,
     /// The device's own captures, apart from the newest.
     pub captures: Snapshot,
     /// Their originals.
@@ -72,6 +74,12 @@ impl RegionView {
     /// Whether searches get a version or any record from the replica.
     pub fn shows_records(&self) -> bool {
         self.version.is_some() || self.records.as_ref().is_some_and(|held| held.count() > 0)
+    }
+
+    /// What is searched of it in a move, if that is not all.
+    fn narrowed(&self) -> Option<RegionView> {
+        let records = self.records.as_ref()?.only(self.first_records.as_ref()?);
+        Some(RegionView { records: Some(records), ..self.clone() })
     }
 
     /// Whether a search covers all that it should.
@@ -214,11 +222,36 @@ impl Scope<'_> {
 pub struct View {
     /// By name.
     pub regions: Vec<Arc<RegionView>>,
+    /// The same as searches, counts and lists have them.
+    searched: Vec<Arc<RegionView>>,
     pub versions: Arc<BTreeMap<String, u64>>,
+    /// Those that are no longer the device's.
+    former: BTreeSet<Arc<str>>,
+    /// Whether it still searches the records of any such region. It then leaves out a region that is
+    /// half downloaded, which would double a search's work and crowd the memory for hours.
+    pub is_moving: bool,
 }
 
 impl View {
+    fn new(regions: Vec<Arc<RegionView>>, former: BTreeSet<Arc<str>>) -> View {
+        let versions = regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.0)));
+        let has_records = |it: &RegionView| it.records.as_ref().is_some_and(|it| it.count() > 0);
+        let is_moving = regions
+            .iter()
+            .any(|it| former.contains(&it.name) && it.version.is_some() && has_records(it));
+        let searched = Vec::from_iter(regions.iter().map(|region| {
+            is_moving.then(|| region.narrowed()).flatten().map_or_else(|| region.clone(), Arc::new)
+        }));
+        View { versions: Arc::new(versions.collect()), searched, regions, former, is_moving }
+    }
+
+    /// How many records a search covers.
     pub fn count(&self) -> u64 {
+        self.searched.iter().map(|region| region.count()).sum()
+    }
+
+    /// The same, with those that it leaves out in a move.
+    pub fn held_count(&self) -> u64 {
         self.regions.iter().map(|region| region.count()).sum()
     }
 
@@ -233,14 +266,15 @@ impl View {
     /// The lowest estimate, leaving out indexes too small to matter. There is none while another
     /// lacks one.
     pub fn estimated_recall(&self) -> Option<f32> {
-        let snapshots = self.regions.iter().flat_map(|region| region.snapshots());
+        let snapshots = self.searched.iter().flat_map(|region| region.snapshots());
         let large = snapshots.filter(|snapshot| snapshot.count() as u64 * 100 > self.count());
         large.map(Snapshot::estimated_recall).reduce(|a, b| Some(a?.min(b?)))?
     }
 
+    /// As searches have them.
     pub fn regions_in(&self, scope: Scope<'_>) -> Result<&[Arc<RegionView>]> {
-        let Scope::Region(name) = scope else { return Ok(&self.regions) };
-        let region = self.regions.iter().find(|region| &*region.name == name);
+        let Scope::Region(name) = scope else { return Ok(&self.searched) };
+        let region = self.searched.iter().find(|region| &*region.name == name);
         let unknown = || Error::Invalid(format!("the device has no region {name:?}"));
         region.map(std::slice::from_ref).ok_or_else(unknown)
     }
@@ -267,7 +301,7 @@ impl ViewHandle {
 
     /// Replaces one region's part of the view.
     pub fn publish(&self, region: RegionView) {
-        self.change(|regions| {
+        self.change(|regions, _| {
             match regions.binary_search_by(|other| other.name.cmp(&region.name)) {
                 Ok(position) => regions[position] = region.into(),
                 Err(position) => regions.insert(position, region.into()),
@@ -277,16 +311,20 @@ impl ViewHandle {
 
     /// Stops showing all other regions.
     pub fn retain(&self, is_kept: impl Fn(&str) -> bool) {
-        self.change(|regions| regions.retain(|region| is_kept(&region.name)));
+        self.change(|regions, _| regions.retain(|region| is_kept(&region.name)));
     }
 
-    fn change(&self, change: impl FnOnce(&mut Vec<Arc<RegionView>>)) {
+    /// Says which regions are no longer the device's.
+    pub fn set_former(&self, names: impl Iterator<Item = Arc<str>>) {
+        self.change(|_, former| *former = names.collect());
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Vec<Arc<RegionView>>, &mut BTreeSet<Arc<str>>)) {
         let mut replaced = self.replaced.lock();
         let old = self.current.load_full();
-        let mut regions = old.regions.clone();
-        change(&mut regions);
-        let versions = regions.iter().filter_map(|r| Some((r.name.to_string(), r.version?.0)));
-        self.current.store(Arc::new(View { versions: Arc::new(versions.collect()), regions }));
+        let (mut regions, mut former) = (old.regions.clone(), old.former.clone());
+        change(&mut regions, &mut former);
+        self.current.store(Arc::new(View::new(regions, former)));
         replaced.push(old);
         if replaced.len() > MAX_REPLACED_VIEWS {
             drop(replaced);

@@ -216,6 +216,8 @@ pub(super) struct Cache {
     pub is_untidy: bool,
     /// Whether searches go by outlines of the codes.
     pub is_outlined: bool,
+    /// Whether no search reads the index yet, so that it needs no memory.
+    pub is_withheld: bool,
     /// Whether the codes were on the disk at open, and are yet to be warmed.
     awaits_codes: bool,
     /// Tells searches whether it does, or the plan leaves many codes out.
@@ -368,6 +370,9 @@ impl Cache {
         segments: &SegmentFiles,
         leaves: impl Iterator<Item = &'a Location>,
     ) -> Vec<Extent> {
+        if self.is_withheld {
+            return Vec::new();
+        }
         let scanned = (!self.planed.is_empty()).then(|| {
             let bare = leaves.filter(|it| !self.planed.contains(&(it.segment, it.offset)));
             FxHashSet::from_iter(bare.flat_map(|it| {

@@ -14,6 +14,7 @@ mod reserve;
 mod scrub;
 mod segment_files;
 mod upkeep;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -42,6 +43,8 @@ use reserve::Reserve;
 pub use reserve::ReserveHandle;
 use segment_files::{ALIGNMENT, SegmentFiles};
 pub(crate) use upkeep::Findings;
+use withheld::Withheld;
+pub use withheld::is_cache_scarce;
 
 /// The version of everything in an index's folder. Format 1 is read too, and upkeep converts it.
 const FORMAT: u32 = 2;
@@ -173,6 +176,7 @@ pub(crate) struct BlobStore {
     refused_files: BTreeSet<String>,
     cache: Cache,
     claim: Claim,
+    withheld: Option<Withheld>,
 }
 
 impl BlobStore {
@@ -209,6 +213,7 @@ impl BlobStore {
             has_derived: false,
             refused_files: BTreeSet::new(),
             cache: Cache::default(),
+            withheld: None,
         })
     }
 
@@ -308,6 +313,7 @@ impl BlobStore {
 
     fn store(&mut self, id: BlobId, stream: Stream, bytes: &[u8], checksum: u64) -> Result<Blob> {
         self.note_passing(bytes.len());
+        self.evict_behind(bytes.len());
         self.written_bytes += bytes.len();
         let floor = match self.purpose {
             Purpose::Growing | Purpose::Unsaved => None,

@@ -69,6 +69,7 @@ impl Groups {
             leaves
         };
         let leaves: Vec<_> = taken.par_iter().flat_map_iter(leaves_of).collect();
+        store.evict_behind(count * tree.width());
         tree.store(leaves, store)
     }
 }

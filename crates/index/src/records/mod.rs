@@ -95,6 +95,8 @@ pub(crate) struct Records {
     pub is_distrusted: bool,
     /// See [`crate::Snapshot::hides_unread_records`].
     pub hides_unread: bool,
+    /// See [`Records::narrow_to`].
+    is_narrowed: bool,
     /// If the index makes its own anchors: how many rows were dead when it last dropped the unused.
     anchors_swept_at: Option<usize>,
 }
@@ -138,6 +140,7 @@ impl Records {
             are_planed_leaves_on_disk: store.are_planed_leaves_on_disk(),
             is_distrusted: false,
             hides_unread: false,
+            is_narrowed: false,
             anchors_swept_at: head.anchors_swept_at,
         };
         Ok((records, is_intact))
@@ -342,6 +345,16 @@ impl Records {
     pub fn hide(&mut self, rows: &[Row]) {
         self.hides_unread |= self.is_damaged() && rows.iter().any(|&it| self.checked(it).is_none());
         rows.iter().for_each(|&row| self.set_live(row, false));
+    }
+
+    /// Hides all but a few `rows`, whose codes searches then keep in memory.
+    pub fn narrow_to(&mut self, rows: &[Row]) {
+        let kept = Vec::from_iter(rows.iter().filter(|&&row| self.is_live(row)));
+        let words = self.live.len();
+        (self.live, self.count, self.are_codes_on_disk) = Default::default();
+        self.live.pad_to(words);
+        kept.into_iter().for_each(|&row| self.set_live(row, true));
+        self.is_narrowed = true;
     }
 }
 

@@ -8,7 +8,7 @@ use cellsync_host::{Fetch, Paging, fetch_all};
 use cellsync_kernels::prefetch;
 use parking_lot::Mutex;
 
-use super::{FETCH_GAP_BYTES, Records, Row, StoredRecord};
+use super::{FETCH_GAP_BYTES, Records, Row, STRIPE_ROWS, StoredRecord};
 
 const VISITED_AT_ONCE: usize = 256;
 /// Fewer codes than this are decoded in less time than it takes to count the reads.
@@ -142,6 +142,17 @@ impl Records {
             });
         }
         PAGING.set(paging);
+    }
+
+    /// [`Records::visit`] for very many rising `rows`. Codes that memory has no room for leave it again,
+    /// or they would push out what searches read.
+    pub fn visit_in_passing(&self, rows: &[Row], mut visit: impl FnMut(Row, Record<'_>)) {
+        for rows in rows.chunk_by(|a, b| a / STRIPE_ROWS == b / STRIPE_ROWS) {
+            self.visit(rows.iter().copied(), &mut visit);
+            if !self.are_codes_in_memory() {
+                self.pages.release_codes(rows[0] / STRIPE_ROWS);
+            }
+        }
     }
 
     fn read<'a>(&'a self, row: Row, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {

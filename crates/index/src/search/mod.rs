@@ -38,7 +38,7 @@ pub(crate) use self::doubts::{Rivals, Settling, margin, rescore};
 use self::rerank::Scored;
 use self::searcher::{Searcher, Task};
 pub(crate) use self::stop::StopRule;
-pub use self::traffic::Stage;
+pub use self::traffic::{Stage, searched_bytes};
 pub(crate) use self::workers::Workers;
 use crate::filter::Selection;
 use crate::leaves::Branch;
@@ -202,6 +202,7 @@ fn search_as_it_is<'a>(
         workers
     };
     let mut answer = |searcher: &Searcher, work: Work| {
+        traffic::note_searched(work.bytes.iter().sum());
         let best = &searcher.best()[..k.min(searcher.best().len())];
         let best = settling.settle(&parts, query.point, best, searcher.contenders());
         let rows = Vec::from_iter(best.iter().map(|hit| (records(hit.part), hit.row)));

@@ -100,8 +100,17 @@ impl Searcher {
         if parts.iter().any(scan::is_shared) {
             workers.share();
         }
-        let start = |scope| Scan::start(scope, &mut workers);
-        let mut scans = Vec::from_iter(scopes.filter(|scope| scope.matches() > 0).map(start));
+        let mut scans = Vec::with_capacity(parts.len());
+        for scope in scopes.filter(|scope| scope.matches() > 0) {
+            if !scope.part.branches.is_empty() {
+                scans.push(Scan::start(scope, &mut workers));
+            } else if let Some(matches) = scope.selection {
+                reranker.score_matches(parts, scope.number, matches, &mut workers);
+            } else {
+                let live = Selection::of_bits(scope.part.records.live_words().to_vec());
+                reranker.score_matches(parts, scope.number, &live, &mut workers);
+            }
+        }
 
         let largest = scans.iter().map(|scan| scan.scope.part).max_by_key(|part| part.rows);
         let most_risk = largest.map_or(0.0, |part| part.rule.most_risk());

@@ -1,6 +1,17 @@
 //! Counting the bytes that a search reads, since memory sets its speed.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+
+static SEARCHED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The sum of [`super::Work::bytes`] over all this process's searches, apart from upkeep's own.
+pub fn searched_bytes() -> u64 {
+    SEARCHED_BYTES.load(Ordering::Relaxed)
+}
+
+pub(super) fn note_searched(bytes: usize) {
+    SEARCHED_BYTES.fetch_add(bytes as u64, Ordering::Relaxed);
+}
 
 /// What a search reads bytes for.
 #[derive(Clone, Copy, Debug)]

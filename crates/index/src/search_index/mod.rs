@@ -165,6 +165,16 @@ impl SearchIndex {
         LEAVES.write(&(self.tree.totals, self.drift), store)
     }
 
+    /// Leaves searches to score every live row. The result must never be written.
+    pub fn drop_leaves(&mut self) {
+        (self.tree.branches, self.tree.totals) = Default::default();
+    }
+
+    /// See [`Tree::unplaned_rows`].
+    pub fn unplaned_rows(&self) -> usize {
+        self.tree.unplaned_rows()
+    }
+
     /// Frees the leaves of a rebuild that won't be finished.
     pub fn drop_unused_leaves(&self, store: &mut BlobStore) {
         self.tree.drop_unused_blobs(store);

@@ -50,8 +50,10 @@ impl Index {
         self.failed_derivations < TRIES_OF_A_CHANGE && !self.last.is_damaged()
     }
 
-    pub(super) fn lacks_planes(&self) -> bool {
-        self.may_derive() && self.last.search_index.lacks_planes(&self.last.records, self.claim())
+    /// Whether [`Index::maintain`] has planes to derive.
+    pub fn lacks_planes(&self) -> bool {
+        let Snapshot { records, search_index, .. } = &self.last;
+        !self.is_withheld && self.may_derive() && search_index.lacks_planes(records, self.claim())
     }
 
     pub(super) fn derive_planes(&mut self) {

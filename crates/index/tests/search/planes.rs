@@ -383,6 +383,46 @@ fn planes_outlast_commits_and_hide_no_new_record() {
 }
 
 #[test]
+fn a_search_after_a_small_commit_reads_no_leaf_that_has_planes() {
+    let _alone = crate::UNREADABLE_PAGES.lock();
+    let mut subjects = Subjects::new(WIDE);
+    let mut model = settled(Metric::Cosine, &subjects.rows);
+    model.add(&subjects.draw(20));
+    // A search that read any of them would now have to score every record.
+    blank(&model, "leaves", 1);
+    let snapshot = model.index.snapshot();
+    for id in ROWS..ROWS + 20 {
+        let found = find(&[&snapshot], &model.points[&id], 10);
+        assert!(ids(&found)[0] == id && (found.work.rescored as usize) < ROWS / 4);
+    }
+}
+
+#[test]
+fn a_few_records_are_searched_without_the_rest() {
+    let mut subjects = Subjects::new(WIDE);
+    let mut model = settled(Metric::Cosine, &subjects.rows);
+    let filter = |json| Filter::try_from(json).unwrap();
+    let (snapshot, none) = (model.index.snapshot(), Default::default());
+    assert!(snapshot.few_passing(&filter(serde_json::json!({"half": 1})), &none).is_none());
+    let few = snapshot.few_passing(&filter(serde_json::json!({"fiftieth": 7})), &none).unwrap();
+    model.remove(|id| id == 7);
+    let (narrowed, late) =
+        (model.index.snapshot().only(&few), filter(serde_json::json!({"n": {"gte": 5000}})));
+    assert_eq!(narrowed.count(), ROWS / 50 - 1);
+    let other = settled(Metric::Cosine, &subjects.draw(5)).index.snapshot();
+    for id in (57..ROWS).step_by(500) {
+        for filter in [None, Some(&late).filter(|_| id >= 5000)] {
+            let point = &model.points[&id];
+            let found = search(&[&other, &narrowed], Query { point, k: 10, filter });
+            let hits = ids(&found).into_iter().zip(&found.hits).filter(|(_, hit)| hit.part == 1);
+            let hits = Vec::from_iter(hits.map(|(id, _)| id));
+            assert!(hits[0] == id && hits.iter().all(|id| id % 50 == 7 && *id != 7), "{hits:?}");
+            assert!(found.work.scanned <= 5 && found.work.rescored as usize <= ROWS / 50 + 5);
+        }
+    }
+}
+
+#[test]
 fn damaged_leaves_get_no_planes_and_planes_need_no_leaves() {
     let mut subjects = Subjects::new(WIDE);
     let (mut model, queries) = (settled(Metric::Cosine, &subjects.rows), subjects.draw(QUERIES));

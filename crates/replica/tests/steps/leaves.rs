@@ -14,7 +14,7 @@ use crate::{assert_holds, open, take};
 
 const RECORDS: usize = 6000;
 
-fn file_of(origin: &Arc<Origin>) -> Vec<u8> {
+pub fn file_of(origin: &Arc<Origin>) -> Vec<u8> {
     let sections =
         Bundle::sections(collection(), "r".into(), origin.manifest.clone(), None, origin.clone());
     block_on(sections.try_collect::<Vec<_>>()).unwrap().concat()

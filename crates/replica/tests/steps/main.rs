@@ -4,6 +4,7 @@ mod first;
 mod leaves;
 mod mending;
 mod origin;
+mod planes;
 mod proxy;
 
 use std::path::Path;

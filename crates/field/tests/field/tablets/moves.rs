@@ -1,9 +1,9 @@
-//! Moves that are overtaken by another order.
+//! What a move searches, and moves that are overtaken by another order.
 
-use cellsync::{Error, SyncOptions};
+use cellsync::{Error, MAX_K, Search, SyncOptions};
 use serde_json::json;
 
-use crate::site::{MINUTE, Site, Tablet};
+use crate::site::{MINUTE, Site, Tablet, set, vector};
 
 /// A tablet of `r`. The regions `b` and `c` each take many small syncs.
 async fn tablet_about_to_move() -> (Site, Tablet) {
@@ -117,4 +117,48 @@ async fn a_drop_that_was_carried_out_leaves_the_next_move_as_it_would_be() {
     assert!(
         tablet.engine.get("r7").unwrap().is_none() && tablet.engine.get("r1000").unwrap().is_some()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_adds_only_the_first_records_to_searches_until_the_old_region_goes() {
+    let site = Site::new("hold").await;
+    // A download commits every 12 MB.
+    for numbers in Vec::from_iter(1000..5000).chunks(500) {
+        let record = |&n: &u64| {
+            let payload = json!({"place": n % 400, "x": "x".repeat(4000)});
+            json!({"id": n.to_string(), "vector": vector(n, site.dim), "payload": payload})
+        };
+        let changes = json!({"upsert": Vec::from_iter(numbers.iter().map(record))});
+        site.call("POST", "regions/b/changes", changes).await;
+    }
+    let mut tablet = site.tablet().await;
+    tablet.sync().await;
+    let first = json!({"place": 0});
+    site.call("PUT", "devices/t", json!({"regions": ["b"], "first": first})).await;
+    let sync_a_little = async |tablet: &Tablet, max_bytes| {
+        let options = SyncOptions { max_bytes: Some(max_bytes), ..SyncOptions::within(MINUTE) };
+        assert!(matches!(tablet.engine.sync(options).await, Err(Error::Budget)));
+    };
+    let held = |tablet: &Tablet| {
+        (1000..5000).filter(|n| tablet.engine.get(&n.to_string()).unwrap().is_some()).count()
+    };
+    while held(&tablet) <= 10 {
+        sync_a_little(&tablet, 1 << 20).await;
+    }
+    tablet.add([100]);
+    let searched = |tablet: &Tablet| {
+        let found = tablet.engine.search(Search::new(&vector(0, site.dim), MAX_K)).unwrap();
+        let counted = tablet.engine.count(Default::default()).unwrap();
+        assert!(!found.complete && !counted.complete && !found.versions.contains_key("b"));
+        assert_eq!([counted.count, tablet.engine.status().count], [found.hits.len() as u64; 2]);
+        let of_b = found.hits.iter().filter_map(|hit| hit.id.parse::<u64>().ok());
+        (found.hits.len(), set(of_b))
+    };
+    assert_eq!(searched(&tablet), (61, set((1200..5000).step_by(400))));
+    tablet = tablet.restart(|disk, _| disk.lose_power());
+    assert_eq!(searched(&tablet), (61, set((1200..5000).step_by(400))));
+
+    site.call("PUT", "devices/t", json!({"regions": ["b"], "drop_first": true})).await;
+    sync_a_little(&tablet, 50_000).await;
+    assert_eq!(tablet.engine.status().count as usize, held(&tablet) + 1);
 }

@@ -98,7 +98,8 @@ impl FieldIndex {
 impl Records {
     /// The field index's shards, in order.
     pub fn shards(&self) -> impl Iterator<Item = &Shard> {
-        self.field_index.readable()
+        let is_needed = |shard: &&Shard| !self.is_narrowed || self.count_among(shard.rows()) > 0;
+        self.field_index.readable().filter(is_needed)
     }
 
     /// Whether a search may go by these `fields` of a shard. If not, the damage is noted.

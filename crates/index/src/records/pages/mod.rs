@@ -177,6 +177,11 @@ impl Pages {
         blobs.filter(|&(_, len)| len > 0)
     }
 
+    /// Frees the memory of a stripe's codes.
+    pub fn release_codes(&self, stripe: u32) {
+        self.of_stripe(stripe).for_each(|(.., page)| cellsync_host::release(&page.codes));
+    }
+
     /// The stripes that are still in format 1.
     pub fn legacy_stripes(&self) -> impl Iterator<Item = u32> {
         let is_legacy = |&stripe: &u32| self.of_stripe(stripe).any(|(.., page)| page.is_legacy());

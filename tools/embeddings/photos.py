@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import gzip
 import sys
+import tempfile
 from functools import partial
 from pathlib import Path
 
@@ -13,10 +14,11 @@ from numpy.typing import NDArray
 from . import layout
 from .layout import QUERIES_PER_KIND, SEED
 from .models import torch_model
-from .work import Floats, embed_all, package_file, unit_length
+from .work import Floats, embed_all, package_file, unit_length, unpack_package
 
 MODEL = "facebook/dinov2-small"
 PACKAGE = "dataset-fashion-mnist"
+SCENES_PACKAGE = "mate-backgrounds"
 # Sandals and bags. The base has none, so a photo of one is a query about a new thing.
 NEW_CLASSES = (5, 8)
 BURST_FRAMES = 50
@@ -24,6 +26,7 @@ KINDS = {
     "known": "another item of a class that the base holds",
     "burst": "a further frame of a burst that the base holds",
     "new": "an item of a class that the base lacks",
+    "scene": "a part of a nature photo, which is unlike any record",
 }
 
 
@@ -47,6 +50,25 @@ def burst_frame(image: Floats, rng: np.random.Generator) -> Floats:
     return np.clip(frame, 0, 1).astype(np.float32)
 
 
+def scenes(count: int, pixels: int, rng: np.random.Generator) -> Floats:
+    """Grey squares from nature photos, as a camera sees that points at nothing known."""
+    from PIL import Image
+
+    with tempfile.TemporaryDirectory() as folder:
+        root = unpack_package(SCENES_PACKAGE, Path(folder))
+        if root is None:
+            sys.exit(f"can't fetch {SCENES_PACKAGE}: run `apt-get update` and try again")
+        photos = [Image.open(path).convert("L") for path in sorted(root.rglob("nature/*.jpg"))]
+    squares = []
+    for number in range(count):
+        photo = photos[number % len(photos)]
+        side = int(min(photo.size) * rng.uniform(0.15, 1))
+        left, top = (int(rng.integers(0, length - side + 1)) for length in photo.size)
+        square = photo.resize((pixels, pixels), box=(left, top, left + side, top + side))
+        squares.append(np.asarray(square, np.float32) / np.float32(255))
+    return np.array(squares)
+
+
 def embed_images(pixels: int, images: Floats) -> Floats:
     """Class-token embeddings of grey images, scaled to `pixels` a side."""
     import torch
@@ -62,7 +84,7 @@ def embed_images(pixels: int, images: Floats) -> Floats:
 
 
 def make(out: Path, n: int, bursts: int, pixels: int, jobs: int) -> None:
-    """Write a set of `n` single photos and `bursts` bursts. Its plain queries mix all kinds."""
+    """Write a set of `n` single photos and `bursts` bursts. Its plain queries show items."""
     rng = np.random.default_rng(SEED)
     images, classes = labelled_images()
     is_new = np.isin(classes, NEW_CLASSES)
@@ -82,7 +104,8 @@ def make(out: Path, n: int, bursts: int, pixels: int, jobs: int) -> None:
     base = embed(rng.permutation(np.concatenate([singles, frames(bursts * BURST_FRAMES)])))
     new = rng.permutation(images[is_new])[:QUERIES_PER_KIND]
     queries = embed(np.concatenate([known, frames(QUERIES_PER_KIND), new]))
-    for (kind, source), rows in zip(KINDS.items(), np.split(queries, len(KINDS)), strict=True):
+    all_queries = np.concatenate([queries, embed(scenes(QUERIES_PER_KIND, pixels, rng))])
+    for (kind, source), rows in zip(KINDS.items(), np.split(all_queries, len(KINDS)), strict=True):
         layout.write_kind(out, kind, base, rows, [source] * len(rows))
     meta = {"model": MODEL, "pixels": pixels, "bursts": bursts, "frames_per_burst": BURST_FRAMES}
     layout.write_set(out, base, rng.permutation(queries), meta)

@@ -106,6 +106,11 @@ impl Server {
         Footprint::of(self.child.lock().as_ref()?.id())
     }
 
+    /// Its process's id, while it runs.
+    pub fn id(&self) -> Option<u32> {
+        self.child.lock().as_ref().map(Child::id)
+    }
+
     fn log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let lines: Vec<&str> = log.lines().collect();

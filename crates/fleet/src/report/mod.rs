@@ -60,6 +60,8 @@ pub struct TabletReport {
     pub reopened_in: Option<Duration>,
     pub footprint: Option<Footprint>,
     pub disk_bytes: u64,
+    /// That one search read from the disk.
+    pub most_pages: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

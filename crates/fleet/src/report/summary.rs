@@ -127,6 +127,7 @@ impl Report {
             line("uploaded", |t| Some(t.usage.bytes_up), &bytes),
             line("heap at its peak", |t| Some(t.footprint?.heap_bytes), &bytes),
             line("read from disk", |t| Some(t.footprint?.read_bytes), &bytes),
+            line("most pages read by a search", |t| t.most_pages, &|pages| pages.to_string()),
             line("written to disk", |t| Some(t.footprint?.written_bytes), &bytes),
             line("disk in use", |t| Some(t.disk_bytes), &bytes),
             line("first answer after a crash", |t| Some(t.reopened_in?.as_micros() as u64), &time),

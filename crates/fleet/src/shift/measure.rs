@@ -80,6 +80,7 @@ fn report(shift: &Shift, setting: Setting, observed: &Observed, writers: Writers
                 reopened_in: progress.reopened_in,
                 footprint: progress.footprint,
                 disk_bytes: progress.disk_bytes,
+                most_pages: progress.most_pages,
             });
         }
     }

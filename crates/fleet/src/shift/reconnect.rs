@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Member, Region, Shift};
-use crate::harness::{Client, Footprint, for_each};
+use crate::harness::{Client, Footprint, for_each, pages_read_by_searches};
 use crate::history::{RegionState, Time};
 use crate::link::{Network, Usage};
 use crate::traffic::{arrivals, capture, insert, random};
@@ -41,6 +41,8 @@ pub struct Progress {
     pub reopened_in: Option<Duration>,
     pub footprint: Option<Footprint>,
     pub disk_bytes: u64,
+    /// The most pages that its searches read from the disk between two timed answers.
+    pub most_pages: Option<u64>,
     pub last_error: Option<String>,
 }
 
@@ -148,12 +150,15 @@ impl Technician<'_> {
     fn reconnect(&self, head: RegionState, bar: &ProgressBar) -> Result<Progress> {
         self.member.process.link.switch_to(Network::Radio);
         std::thread::scope(|scope| {
-            scope.spawn(|| self.search(Stream::Searches, |_| !self.done.load(Relaxed)));
+            let go_on = |_: &Time| !self.done.load(Relaxed);
+            let searching = scope.spawn(move || self.search(Stream::Searches, go_on));
             scope.spawn(|| self.probe());
             let adding = scope.spawn(|| self.add());
             let progress = self.watch(head, bar);
             self.done.store(true, Relaxed);
-            adding.join().expect("adding doesn't panic").and(progress)
+            let most_pages = searching.join().expect("searching doesn't panic");
+            let progress = adding.join().expect("adding doesn't panic").and(progress)?;
+            Ok(Progress { most_pages, ..progress })
         })
     }
 
@@ -196,12 +201,18 @@ impl Technician<'_> {
         Ok(Progress { disk_bytes: process.disk_bytes(), ..progress })
     }
 
-    /// Timed searches for the queries of the mix.
-    fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) {
+    /// Timed searches for the queries of the mix. Gives [`Progress::most_pages`], up to any crash.
+    fn search(&self, stream: Stream, go_on: impl FnMut(&Time) -> bool) -> Option<u64> {
+        let process = self.member.process.server.id();
+        let pages_so_far = || pages_read_by_searches(process?);
+        let (mut pages, mut most) = (pages_so_far(), None);
         for due in self.arrivals(self.shift.plan.searches_per_s, stream).take_while(go_on) {
             let (query, filter) = self.shift.mix.search(self.asked.fetch_add(1, Relaxed));
             self.member.process.tablet.client.search_among(query, filter, due);
+            let before = std::mem::replace(&mut pages, pages_so_far());
+            most = most.max(pages.zip(before).map(|(now, before)| now.saturating_sub(before)));
         }
+        most
     }
 
     /// Searches for the very vectors of records that changed, which other queries seldom meet.

@@ -102,12 +102,20 @@ impl LocalCloud {
         self.import_to(region, vectors, rows, payloads::payload)
     }
 
+    /// Writes some records again, with payloads that they have not had before.
+    pub fn overwrite(&self, vectors: &dyn Vectors, rows: &[u64]) -> Result<()> {
+        let version = self.runtime.block_on(self.office.region(REGION))?.version;
+        self.import_to(REGION, vectors, rows, |row| {
+            payloads::payload(row).replacen('{', &format!(r#"{{"after":{version},"#), 1)
+        })
+    }
+
     fn import_to(
         &self,
         region: &str,
         vectors: &dyn Vectors,
         rows: &[u64],
-        payload: fn(u64) -> String,
+        payload: impl Fn(u64) -> String + Sync,
     ) -> Result<()> {
         let build = |rows: &[u64]| {
             let mut part = ImportPart::new();

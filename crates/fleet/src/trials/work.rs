@@ -18,6 +18,8 @@ const IDLE: Duration = Duration::from_secs(10);
 const OTHER_REGION: &str = "other";
 /// A kind's recall is shown alone once it has had this many searches.
 const ENOUGH_SEARCHES: u64 = 100;
+/// What a search reads of the index, and how much of anything it has read from the disk.
+const READS: [&str; 5] = ["MB read, p50", "p99", "Pages, p50", "p99", "Worst"];
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Case {
@@ -25,6 +27,8 @@ enum Case {
     Download,
     /// A start from a bundle
     Seed,
+    /// A newer bundle on an open tablet, after a change to one record in a hundred
+    NewerBundle,
     /// A start on a folder that `--old-binary` has filled
     Upgrade,
     /// A move to another region as large
@@ -42,7 +46,7 @@ pub struct Plan {
         long,
         value_enum,
         value_delimiter = ',',
-        default_value = "download,seed,reassign,delete"
+        default_value = "download,seed,newer-bundle,reassign,delete"
     )]
     cases: Vec<Case>,
     /// The `cellsync` of release 0.1.0
@@ -63,7 +67,7 @@ pub fn run(plan: &Plan) -> Result<()> {
     let region = &FullRegion::import(&plan.region)?;
     let mut trial = Trial { plan, region, questions: questions(plan, region, &region.rows) };
     let costs = ["Seconds", "Processor, s", "Peak heap, MB", "Disk, MB", "Mapped, MB"];
-    print_head(&[&["During"], &Tally::HEADINGS, &["Of the worst kind"], &costs]);
+    print_head(&[&["During"], &Tally::HEADINGS, &["Of the worst kind"], &READS, &costs]);
     for (number, case) in plan.cases.iter().enumerate() {
         let (name, folder) = (&format!("tablet-{number}"), tablet::folder()?);
         let opening = Opening::enroll(&region.cloud, name, &folder.path().join("tablet"))?;
@@ -71,6 +75,7 @@ pub fn run(plan: &Plan) -> Result<()> {
         match case {
             Case::Download => trial.download(opening)?,
             Case::Seed => trial.seed(opening, bundle)?,
+            Case::NewerBundle => trial.newer_bundle(opening, bundle)?,
             Case::Upgrade => trial.upgrade(opening, bundle)?,
             Case::Reassign => trial.reassign(opening, name)?,
             Case::Delete => trial.delete(opening)?,
@@ -106,6 +111,16 @@ impl Trial<'_> {
         self.print("seeding, before the tablet opens", &[], started.elapsed(), None)?;
         self.settle(tablet)?;
         self.idle(tablet)
+    }
+
+    fn newer_bundle(&self, opening: Opening, bundle: &Path) -> Result<()> {
+        let (tablet, region) = (&mut self.settled(opening)?, self.region);
+        // The vectors stay, and so do the true answers.
+        let changed = Vec::from_iter(region.rows.iter().copied().step_by(100));
+        region.cloud.overwrite(&*region.vectors, &changed)?;
+        self.fetch_bundle(bundle)?;
+        self.time("a newer bundle", tablet, |tablet| tablet.seed(bundle).map(|()| None))?;
+        self.settle(tablet)
     }
 
     fn upgrade(&self, opening: Opening, bundle: &Path) -> Result<()> {
@@ -223,11 +238,25 @@ impl Trial<'_> {
         });
         let all = self.questions.tally(searches, |_| true);
         let worst = worst.map(|(recall, kind)| format!("{recall:.3}, {kind}")).unwrap_or_default();
-        println!("| {during} | {} | {worst} | {:.1} | {costs} |", all.cells(), took.as_secs_f64());
+        let (cells, reads, seconds) = (all.cells(), reads(searches), took.as_secs_f64());
+        println!("| {during} | {cells} | {worst} | {reads} | {seconds:.1} | {costs} |");
         let recall = all.recall().filter(|_| all.complete.took.count() >= ENOUGH_SEARCHES);
         ensure!(recall.is_none_or(|it| it >= PROMISED_RECALL), "recall fell to {recall:?}");
         Ok(())
     }
+}
+
+/// The cells of a table under [`READS`].
+fn reads(searches: &[tablet::Timed]) -> String {
+    let quantiles = |figure: fn(&tablet::Timed) -> u64| {
+        let mut values = Vec::from_iter(searches.iter().map(figure));
+        values.sort_unstable();
+        let rank = |share: f64| (values.len() as f64 * share).ceil() as usize;
+        [0.5, 0.99, 1.0].map(|share| values.get(rank(share).wrapping_sub(1)).copied().unwrap_or(0))
+    };
+    let [usual, large, _] = quantiles(|it| it.bytes).map(|bytes| bytes as f64 / 1e6);
+    let [p50, p99, worst] = quantiles(|it| it.pages);
+    format!("{usual:.1} | {large:.1} | {p50} | {p99} | {worst}")
 }
 
 /// Has an older `cellsync` seed a tablet's folder and finish its upkeep.

@@ -31,6 +31,7 @@ enum Request {
     Open(Opening),
     Add(Vec<(String, Vec<f32>)>),
     Sync,
+    Seed(PathBuf),
     Search(Vec<Vec<f32>>),
     /// Adds to the questions that the technician goes round.
     Learn(Vec<Question>),
@@ -138,6 +139,11 @@ impl Tablet {
 
     pub fn sync(&mut self) -> Result<()> {
         self.ask(&Request::Sync)
+    }
+
+    /// Installs a bundle while it is open.
+    pub fn seed(&mut self, bundle: &Path) -> Result<()> {
+        self.ask(&Request::Seed(bundle.into()))
     }
 
     pub fn search(&mut self, vectors: &dyn Vectors, queries: &[u64]) -> Result<Vec<Answer>> {

@@ -51,6 +51,7 @@ pub fn serve() -> Result<()> {
                 reply(device.add(&Vec::from_iter(captures)).map(drop)?)?;
             }
             Request::Sync => reply(device.sync_with(SyncOptions::default()).map(drop)?)?,
+            Request::Seed(bundle) => reply(device.seed(bundle).map(drop)?)?,
             Request::Search(queries) => {
                 let answers = queries.iter().map(|query| answer(&device, query));
                 reply(answers.collect::<Result<Vec<_>>>()?)?;

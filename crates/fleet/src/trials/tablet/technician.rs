@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cellsync::{Device, Filter, Search};
+use cellsync_index::searched_bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::disk_group::requests_so_far;
 use super::process::rows_of;
+use crate::harness::pages_read_by_searches;
 use crate::trials::TOP;
 
 /// The name of its thread, which is also that of the threads that help a search.
@@ -35,6 +37,9 @@ pub struct Timed {
     pub wait: Duration,
     /// The reads that the whole process asked of the disk meanwhile, if they are counted.
     pub disk_requests: Option<u64>,
+    /// What it read of planes, leaves and codes, and how many pages it had read from the disk.
+    pub bytes: u64,
+    pub pages: u64,
 }
 
 enum Order {
@@ -52,7 +57,8 @@ impl Technician {
     pub fn start(device: Arc<Device>, disk_counter: Option<PathBuf>) -> Result<Technician> {
         let ((orders, ordered), (report, searches)) = (channel(), channel());
         std::thread::Builder::new().name(SEARCH_THREADS.into()).spawn(move || {
-            let mut round = Round { device, disk_counter, questions: Vec::new(), asked: 0 };
+            let mut round =
+                Round { device, disk_counter, questions: Vec::new(), asked: 0, read: [0; 2] };
             while let Ok(order) = ordered.recv() {
                 match order {
                     Order::Learn(questions) => round.questions.extend(questions),
@@ -88,6 +94,8 @@ struct Round {
     disk_counter: Option<PathBuf>,
     questions: Vec<Question>,
     asked: usize,
+    /// The bytes and pages that all its searches have read.
+    read: [u64; 2],
 }
 
 impl Round {
@@ -117,6 +125,9 @@ impl Round {
         let (took, wait) = (started.elapsed(), due.elapsed());
         let disk_requests = requests().transpose()?.zip(before).map(|(now, before)| now - before);
         let (rows, is_complete) = (rows_of(&found)?, found.complete);
-        Ok(Timed { question, rows, is_complete, took, wait, disk_requests })
+        let read = [searched_bytes(), pages_read_by_searches(std::process::id()).unwrap_or(0)];
+        let [bytes, pages] = [0, 1].map(|at| read[at].saturating_sub(self.read[at]));
+        self.read = read;
+        Ok(Timed { question, rows, is_complete, took, wait, disk_requests, bytes, pages })
     }
 }

@@ -6,4 +6,4 @@
 #
 # The tablet is half the full size. VECTORS=2000000 MEMORY_MB=1000 gives a full one.
 set -eu
-exec python3 "$(dirname "$0")/search_beside_work.py" "$1" "${VECTORS:-1000000}" "${MEMORY_MB:-600}"
+exec python3 "$(dirname "$0")/search_beside_work.py" "$1" "${VECTORS:-1000000}" "${MEMORY_MB:-540}"

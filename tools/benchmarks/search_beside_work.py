@@ -155,7 +155,8 @@ def main(program: str, count: int, megabytes: int) -> None:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         vectors, changed, bundle = (folder / name for name in ("v.npy", "c.npy", "bundle"))
         queries = write_vectors(vectors, count)
-        cloud = [program, "cloud", "--store", folder / "store", "--cache", folder / "cache"]
+        cloud = [program, "cloud", "--cache", "cache"]
+        os.chdir(folder)  # a node begins a cloud only in its default store
         os.environ["CELLSYNC_URL"] = url = stack.enter_context(serving(cloud, cores)).url
         office("import", "--region", "old", vectors)
         os.environ["CELLSYNC_TOKEN"] = office("enroll", "tablet", "--region", "old")
@@ -193,4 +194,4 @@ def main(program: str, count: int, megabytes: int) -> None:
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))
+    main(str(Path(sys.argv[1]).resolve()), int(sys.argv[2]), int(sys.argv[3]))

@@ -112,13 +112,15 @@ impl Condition {
                 zones.iter().for_each(|&zone| visit(Column::Keys(&column, &keys_of(times, zone))));
             }
             Test::During(range) => {
-                let Some((column, zones)) = shard.times(&self.field) else {
-                    let Range { start, end } = &range.as_text;
-                    dictionary(Kind::Text).inspect(|it| visit(Column::Range(it, start..end)));
-                    return;
+                let (column, ranges) = match shard.times(&self.field) {
+                    Some((column, zones)) => {
+                        (Some(column), zones.iter().flat_map(|&it| range.keys_in(it)).collect())
+                    }
+                    None => (dictionary(Kind::Text), range.text_keys(&[])),
                 };
-                for &zone in zones {
-                    visit(match &range.keys_in(zone) {
+                let Some(column) = column else { return };
+                for keys in &ranges {
+                    visit(match keys {
                         (keys, true) => Column::Range(&column, &keys.start..&keys.end),
                         (keys, false) => Column::WiderRange(&column, &keys.start..&keys.end),
                     });

@@ -246,8 +246,9 @@ fn key_of(RawJson(json): &RawJson<'_>) -> Option<(Kind, Vec<u8>)> {
 fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
     let bad_range = || FilterError::BadRange(field.to_owned());
     let all = Vec::new()..ABOVE_ALL.to_vec();
-    let mut range = TimeRange { as_text: all.clone(), other_limits: all, limits: Vec::new() };
-    let (mut kinds, mut has_word) = (BTreeSet::new(), false);
+    let mut range =
+        TimeRange { as_text: all.clone(), has_word: false, other_limits: all, limits: Vec::new() };
+    let mut kinds = BTreeSet::new();
     for (name, json) in limits {
         if !["gt", "gte", "lt", "lte", "prefix"].contains(&&name[..]) {
             return Err(FilterError::UnknownOperator(name.clone()));
@@ -265,7 +266,7 @@ fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
             }
             Limit::Date | Limit::Word => None,
         };
-        has_word |= matches!(limit, Limit::Word);
+        range.has_word |= matches!(limit, Limit::Word);
         let (keys, times) = match (&name[..], kind) {
             (_, Kind::Constant) | ("prefix", Kind::Number) => return Err(bad_range()),
             ("gt", _) => (after(key)..ABOVE_ALL.into(), time.map(|it| (Excluded(it), Unbounded))),
@@ -285,10 +286,10 @@ fn parse_range(field: &str, limits: &Object<'_>) -> Result<Test> {
     let kind = kinds.pop_first().filter(|_| kinds.is_empty()).ok_or_else(bad_range)?;
     // A time starts with a digit.
     let spans_times = !intersect(&range.as_text, &(vec![b'0']..vec![b'9' + 1])).is_empty();
-    if range.limits.is_empty() && !(has_word && spans_times) {
+    if range.limits.is_empty() && !(range.has_word && spans_times) {
         return Ok(Test::Within(kind, range.as_text));
     }
-    if has_word {
+    if range.has_word {
         range.other_limits = Range::default();
     }
     if !range.limits.is_empty() {

@@ -4,13 +4,16 @@ use std::ops::{Bound, Range, RangeBounds};
 
 use crate::records::field_index::{Clock, DATE_BYTES, NO_TIME, Time, Zone};
 
+/// The keys between which bare dates lie.
+const YEARS: Range<&[u8]> = b"19"..b"21";
+
 /// What a string means as the limit of a range.
 pub(super) enum Limit {
     /// Only times are compared with it, by their value.
     Time(Time),
     /// Any string is compared with it as text. It is the start of an ISO date, or is beyond any word.
     Date,
-    /// A time's text says nothing of how it compares with this, so only other strings can pass.
+    /// The text of a time or a date says nothing of how it compares with this, so only other strings can pass.
     Word,
     /// It was meant as a time or a date, and as text it would take the wrong ones.
     Misspelt,
@@ -47,6 +50,8 @@ impl Limit {
 pub(super) struct TimeRange {
     /// The strings that it allows among those that are no times.
     pub as_text: Range<Vec<u8>>,
+    /// Whether it allows no bare date among them.
+    pub has_word: bool,
     /// The text that its limits allow a time, apart from those that are times.
     pub other_limits: Range<Vec<u8>>,
     /// What each of the rest allows.
@@ -56,16 +61,30 @@ pub(super) struct TimeRange {
 impl TimeRange {
     pub fn contains(&self, text: &[u8]) -> bool {
         let Some(Time { clock, zone }) = Time::parse(text) else {
-            return has_key(&self.as_text, text);
+            return has_key(&self.as_text, text) && !(self.has_word && is_bare_date(text));
         };
         has_key(&self.other_limits, text) && self.clocks_in(zone).all(|it| it.contains(&clock))
     }
 
-    /// Its keys in one zone of a column of times, and whether it surely contains all of those.
-    pub fn keys_in(&self, zone: Zone) -> (Range<Vec<u8>>, bool) {
+    /// Its keys that are no times, each after a `prefix`, and whether it surely contains all of a range.
+    pub fn text_keys(&self, prefix: &[u8]) -> Vec<(Range<Vec<u8>>, bool)> {
+        let Range { start, end } = &self.as_text;
+        let within = |key| Ord::max(key, &start[..]).min(end);
+        let ends = match self.has_word {
+            true => vec![start, within(YEARS.start), within(YEARS.end), end],
+            false => vec![&start[..], end],
+        };
+        let ranges = ends.windows(2).enumerate().filter(|(_, it)| it[0] < it[1]);
+        ranges
+            .map(|(at, it)| ([prefix, it[0]].concat()..[prefix, it[1]].concat(), at != 1))
+            .collect()
+    }
+
+    /// The same in one zone of a column of times.
+    pub fn keys_in(&self, zone: Zone) -> Vec<(Range<Vec<u8>>, bool)> {
         let zoned = |key: &[u8]| [&zone, key].concat();
         if zone == NO_TIME {
-            return (zoned(&self.as_text.start)..zoned(&self.as_text.end), true);
+            return self.text_keys(&zone);
         }
         // Only its date is spelled in a key as in the text. Past that, the payload has to decide.
         let Range { start, end } = &self.other_limits;
@@ -86,7 +105,7 @@ impl TimeRange {
                 Bound::Unbounded => {}
             }
         }
-        (keys, has_start && has_end)
+        vec![(keys, has_start && has_end)]
     }
 
     fn clocks_in(&self, zone: Zone) -> impl Iterator<Item = (Bound<Clock>, Bound<Clock>)> {
@@ -102,6 +121,11 @@ pub(super) fn keys_of(times: &[Time], zone: Zone) -> Vec<Vec<u8>> {
     keys.sort_unstable();
     keys.dedup();
     keys
+}
+
+fn is_bare_date(text: &[u8]) -> bool {
+    let shape = text.iter().map(|&it| if it.is_ascii_digit() { b'0' } else { it });
+    YEARS.contains(&text) && shape.eq(*b"0000-00-00")
 }
 
 pub(super) fn has_key(keys: &Range<Vec<u8>>, key: &[u8]) -> bool {

@@ -113,6 +113,24 @@ fn a_range_never_compares_a_time_with_a_word_and_refuses_a_misspelt_one() {
     }
 }
 
+#[test]
+fn a_limit_that_is_a_word_matches_no_bare_date_and_orders_every_other_string() {
+    let others = ["", "18", "1999", "20250101", "2025/01/01", "2025-01-01 oil", "21", "BRK-1", "z"];
+    for word in ["yesterday", "3/1/2025", "20250301", "2025/03/01", "1/3/25", "March 2025"] {
+        for time in [None, Some("2025-12-24T08:00:00Z")] {
+            let values = others.into_iter().chain(["2025-12-24", "1999-01-01"]).chain(time);
+            let payloads = Vec::from_iter(values.map(|it| json!({"at": it}).to_string()));
+            let snapshot = index_of(&payloads).snapshot();
+            for (name, order) in [("lt", Ordering::Less), ("gt", Ordering::Greater)] {
+                let filter = Filter::try_from(json!({"at": {name: word}})).unwrap();
+                let due = others.iter().filter(|&&it| it.cmp(word) == order).count();
+                assert_eq!(payloads.iter().filter(|it| filter.matches(it)).count(), due, "{word}");
+                assert_eq!(snapshot.count_matches(&filter), due, "{name} {word}, indexed");
+            }
+        }
+    }
+}
+
 /// A string, and if it is a time its clock and any offset, in milliseconds.
 struct Written(String, Option<(i64, Option<i64>)>);
 

@@ -31,7 +31,7 @@ pub use cellsync_admin as api;
 pub use cellsync_admin::{Client, ClientError, ImportPart};
 pub use cellsync_store::context::{PublishTuning, Tuning};
 pub use cellsync_store::{Error, Result};
-pub use cluster::{NoPeers, Peers};
+pub use cluster::{NoPeers, Peers, Progress};
 pub use file_store::FileStore;
 pub use node::{Node, NodeParts};
 pub use serve::{Config, StoreAt, Tls, serve};

@@ -244,6 +244,8 @@ impl Region {
                 Some(head) => head,
                 None => self.head().await?,
             };
+            // Those that have gone to another writer would only race it.
+            group.retain(|(_, reply)| !reply.is_closed());
             *group = Reply::refuse_revoked(std::mem::take(group)).await;
             if let [(Write::Import { precondition, .. }, _)] = &group[..] {
                 precondition(head.clone()).await?;

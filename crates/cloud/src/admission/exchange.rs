@@ -73,6 +73,10 @@ impl Connection {
         self.is_peer.load(SeqCst) || self.is_serial.load(SeqCst)
     }
 
+    pub fn is_peer(&self) -> bool {
+        self.is_peer.load(SeqCst)
+    }
+
     pub fn note_peer(&self) {
         self.is_peer.store(true, SeqCst);
         self.changed.wake();

@@ -124,8 +124,8 @@ impl Seats {
         self.renew(device);
     }
 
-    /// Notes that another node has stopped answering, whose devices and regions will come at once.
-    pub fn note_lost_peer(&self) {
+    /// Notes that devices and regions are about to move between nodes, as when one has stopped answering.
+    pub fn note_takeover(&self) {
         self.state.lock().limit.begin_takeover();
     }
 

@@ -2,7 +2,8 @@
 //!
 //! It judges itself, so that all nodes agree, and only against the others: when the store is slow
 //! for all, moving regions would only add to the trouble. Nor is load a reason, as that would go with
-//! the regions: it is met with [fewer seats](crate::admission::Seats).
+//! the regions. A node that is only slow gives up [a share of them](super::weight), unless it runs beside
+//! nodes of another build, which may not know of that.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::absence::Absence;
+use super::weight::Weight;
 use super::{Cluster, Peer};
 
 /// The least time for which a node goes without regions.
@@ -43,9 +45,12 @@ const TRIALS_IN_DOUBT: u32 = 3;
 pub(super) struct Condition {
     pub stands_aside: bool,
     /// It has processor time and seats to spare.
-    is_prompt: bool,
+    pub is_prompt: bool,
     is_starved: bool,
     pub lacks_seats: bool,
+    /// Release 0.5.0 gives neither of these.
+    pub lateness_ms: u64,
+    pub weight: Option<f64>,
     /// Some of its own calls of the store have gone wrong.
     has_trouble: bool,
     /// The size of a trial that it has just made, if the store was quick about it.
@@ -53,7 +58,7 @@ pub(super) struct Condition {
 }
 
 impl Condition {
-    fn is_overloaded(&self) -> bool {
+    pub fn is_overloaded(&self) -> bool {
         self.is_starved || self.lacks_seats
     }
 }
@@ -64,6 +69,7 @@ pub(super) struct Fitness {
     /// Why it stands aside, if it does.
     aside_for: Option<&'static str>,
     absence: Absence,
+    pub weight: Weight,
     lateness: VecDeque<Duration>,
     /// Since when it has been starved for no load that it knows of.
     starved_since: Option<Instant>,
@@ -109,18 +115,40 @@ impl Cluster {
 
     /// Whether at least half of the other nodes say that they could take more work.
     pub fn others_have_time(&self) -> bool {
-        let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
-        2 * self.heirs().iter().filter(|(_, said)| said.is_prompt).count() >= alive.max(1)
+        self.are_half_of_others(|_, said| said.is_prompt)
     }
 
     /// One sample for each beat misses pauses that keep in step, which the mean shows.
-    fn is_starved(&self, fitness: &Fitness) -> bool {
-        fitness.lateness().max(self.seats.lateness()) >= STARVED
+    fn lateness(&self, fitness: &Fitness) -> Duration {
+        fitness.lateness().max(self.seats.lateness())
     }
 
-    /// Stands aside and comes back, as this node's condition calls for. It never returns.
+    fn is_starved(&self, fitness: &Fitness) -> bool {
+        self.lateness(fitness) >= STARVED
+    }
+
+    /// Whether this node is starved for no load that it knows of, while half of the others have time.
+    pub(super) fn is_slowest(&self) -> bool {
+        let Some(since) = self.fitness.lock().starved_since else { return false };
+        // The others may have fallen behind together with this one, and take a moment to notice.
+        let is_since = |peer: &Peer| {
+            peer.liveness
+                .lock()
+                .said
+                .is_some_and(|(_, at)| at >= since + self.beats(BEATS_TO_NOTICE))
+        };
+        self.are_half_of_others(|peer, said| said.is_prompt && is_since(peer))
+    }
+
+    /// Whether at least half of the other nodes could take regions, and pass a `test`.
+    pub(super) fn are_half_of_others(&self, test: impl Fn(&Peer, &Condition) -> bool) -> bool {
+        let alive = self.peers().iter().filter(|peer| peer.is_alive()).count();
+        2 * self.heirs().iter().filter(|(peer, said)| test(peer, said)).count() >= alive.max(1)
+    }
+
+    /// Gives up regions and takes them back, as this node's condition calls for. It never returns.
     pub(super) async fn keep_fit(&self) {
-        tokio::join!(biased; self.watch_own_pace(), self.watch_store());
+        tokio::join!(biased; self.watch_own_pace(), self.watch_store(), self.keep_weight_fitted());
     }
 
     pub(super) fn condition(&self) -> Condition {
@@ -131,6 +159,8 @@ impl Cluster {
             is_prompt: fitness.lateness() <= PROMPT && !self.seats.are_tasks_late() && !lacks_seats,
             is_starved: self.is_starved(&fitness),
             lacks_seats,
+            lateness_ms: self.lateness(&fitness).as_millis() as u64,
+            weight: Some(fitness.weight.now),
             has_trouble: self.store.trouble().is_some() || fitness.failed_bytes.is_some(),
             quick_bytes: quick.map(|(bytes, _)| bytes),
         }
@@ -241,23 +271,15 @@ impl Cluster {
     fn judge(&self) {
         let (heirs, peers) = (self.heirs(), self.peers());
         let alive = Vec::from_iter(peers.iter().filter(|peer| peer.is_alive()));
-        let (starved_since, is_mended) = {
+        let is_mended = {
             let fitness = self.fitness.lock();
             // A long absence must not leave this node idle beside others that are overloaded.
             let is_needed = !self.is_starved(&fitness)
                 && 2 * heirs.iter().filter(|(_, said)| said.is_overloaded()).count() > heirs.len()
                 && fitness.left.is_some_and(|left| left.elapsed() >= self.beats(BEATS_AWAY));
-            let is_mended =
-                (fitness.absence.is_over() || is_needed) && fitness.failed_bytes.is_none();
-            (fitness.starved_since, is_mended)
+            (fitness.absence.is_over() || is_needed) && fitness.failed_bytes.is_none()
         };
-        // The others may have fallen behind together with this one, and take a moment to notice.
-        let is_since = |peer: &Peer| {
-            let heard = peer.liveness.lock().said.map(|(_, at)| at);
-            starved_since.is_some_and(|since| heard >= Some(since + self.beats(BEATS_TO_NOTICE)))
-        };
-        let prompt = heirs.iter().filter(|(peer, said)| said.is_prompt && is_since(peer)).count();
-        let is_slowest = 2 * prompt >= alive.len().max(1);
+        let is_slowest = !self.is_of_one_build() && self.is_slowest();
         if self.stands_aside() {
             // Several may have left at the same moment.
             let ahead = alive.iter().filter(|it| it.stands_aside() && it.info.key < self.info.key);

@@ -19,7 +19,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::fitness::BEATS_AWAY;
-use super::relays::{NUMBER, Waiting, Work};
+use super::relays::{NUMBER, Progress, Waiting, Work};
+use super::weight::{FULL, LATE};
 use super::{Cluster, Peer};
 
 /// On a request, the key of the node that it is meant for. On the answer, the same key again.
@@ -37,6 +38,8 @@ const BEATS_TO_ARRIVE: u32 = 2;
 const BEATS_TO_WORK: u32 = 30;
 /// About what a slot takes beyond its request's bytes. A trial that left it out would be too easy.
 const ENTRY_BYTES: u64 = 1 << 10;
+/// How long a write may wait at a node that has given up its region. A late one loses every race with the heir.
+const BEATS_TO_FOLLOW: u32 = 1;
 /// How long a question to all the nodes waits for each.
 const BEATS_TO_ANSWER: u32 = 3;
 
@@ -45,6 +48,7 @@ const BEATS_TO_ANSWER: u32 = 3;
 pub trait Peers: Send + Sync {
     /// Sends `request`, whose URI is a path, to the node at `url`. It need have no deadline.
     /// `ConnectionRefused` says that the node is gone. After any other error it is tried again.
+    /// If the answer comes in pieces, each is told to the request's [`Progress`].
     async fn send(&self, url: &str, request: Request<Bytes>) -> io::Result<Response<Bytes>>;
 }
 
@@ -77,6 +81,8 @@ enum Fault {
     Withdrawn,
     /// It answers pings, but requests don't reach it, or it commits none of them.
     Stuck,
+    /// It has given up this request's region, and keeps its others.
+    Moved,
     /// This request alone has taken too long. The writer keeps its regions.
     Late,
 }
@@ -85,6 +91,18 @@ impl Cluster {
     /// Passes a request to `region`'s writer, or to the next if that is lost.
     pub async fn forward(&self, region: &str, request: &Request<Bytes>) -> Forwarded {
         self.forward_while(|| self.writer(region), request).await
+    }
+
+    /// Resolves once a write should wait no longer at this node, which has given up its `region`.
+    pub async fn until_given_up(&self, region: &str) {
+        self.until(|| self.weight().now < FULL && self.writer(region).is_some()).await;
+    }
+
+    async fn until(&self, has_moved: impl Fn() -> bool) {
+        sleep(self.beats(BEATS_TO_FOLLOW)).await;
+        while !has_moved() {
+            sleep(self.beats(BEATS_TO_FOLLOW)).await;
+        }
     }
 
     /// Passes a request to the node at `url`, and to no other.
@@ -104,10 +122,14 @@ impl Cluster {
         request.headers_mut().insert(NUMBER, number.into());
         while let Some(peer) = chosen() {
             let waiting = peer.relays.begin(number, work.hold());
+            request.extensions_mut().insert(Progress(peer.clone(), number));
+            let has_moved =
+                || peer.weight().now < FULL && chosen().is_none_or(|it| !Arc::ptr_eq(&it, &peer));
             let outcome = tokio::select! {
                 biased;
                 answer = self.deliver(&peer, &request, &mut unanswered) => answer.ok_or(Fault::Gone),
                 fault = self.until_fault(&peer, &waiting, work, request.body().len()) => Err(fault),
+                () = self.until(has_moved), if work == Work::Commit => Err(Fault::Moved),
             };
             match outcome {
                 // The request's body never came through.
@@ -132,6 +154,7 @@ impl Cluster {
                     self.context.metrics.forwards.inc();
                     return Forwarded { answer: Some(answer), in_doubt: unanswered > 0 };
                 }
+                Err(Fault::Moved) => {}
                 Err(Fault::Late) => break,
                 Err(fault) => self.give_up(&peer, fault),
             }
@@ -207,7 +230,8 @@ impl Cluster {
                 return Fault::Withdrawn;
             }
             let silence = peer.liveness.lock().answered.elapsed();
-            if has_lasted(silence, BEATS_TO_LOSS)
+            let is_surely_silent = silence >= self.beats(BEATS_TO_LOSS) && self.is_late_but_hears();
+            if (is_surely_silent || has_lasted(silence, BEATS_TO_LOSS))
                 && asked.elapsed() >= self.beats(LEAST_BEATS_TO_WAIT)
             {
                 return Fault::Gone;
@@ -241,6 +265,14 @@ impl Cluster {
         self.seats.are_short()
             || self.seats.are_tasks_late()
             || lacking.count() > (alive.len() / 2).max(1)
+    }
+
+    /// Whether this node is short of processor time, and yet hears promptly from half of the others that
+    /// they are not. Then another's silence is none of its own doing.
+    fn is_late_but_hears(&self) -> bool {
+        let is_heard = |peer: &Peer| self.is_recent(peer.liveness.lock().said.map(|(_, at)| at));
+        self.seats.lateness() >= LATE
+            && self.are_half_of_others(|peer, said| said.is_prompt && is_heard(peer))
     }
 
     fn give_up(&self, peer: &Peer, fault: Fault) {

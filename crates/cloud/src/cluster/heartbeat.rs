@@ -20,6 +20,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::fitness::Condition;
 use super::forward::BEATS_OF_SILENCE;
+use super::weight::FULL;
 use super::{BEATS_TO_DEATH, Cluster, Peer};
 
 pub(crate) const PING_PATH: &str = "/peer/v1/ping";
@@ -197,10 +198,12 @@ impl Cluster {
                 self.hear_of(evidence);
                 self.context.clock.reach(store_ms);
                 peer.relays.heard(&question.relays, &in_hand);
-                peer.liveness.lock().said = Some((condition, Instant::now()));
+                let mut liveness = peer.liveness.lock();
+                liveness.said = Some((condition, Instant::now()));
+                liveness.weight.set(condition.weight.unwrap_or(FULL), self.time_to_agree());
             }
             if answer.is_none() && peer.liveness.lock().steady.is_some() {
-                self.seats.note_lost_peer();
+                self.seats.note_takeover();
             }
             let (status, mut liveness) =
                 (answer.map(|answer| answer.status()), peer.liveness.lock());

@@ -2,7 +2,8 @@
 //!
 //! Racing writers are slow and each node's cache is small, so a region's requests go to one node,
 //! chosen by rendezvous hashing. That is for speed only. Nodes may disagree about it, and any that
-//! gets no work done by the writer does it itself. A node that is [unfit](fitness) has no regions.
+//! gets no work done by the writer does it itself. A node that is [late](weight) has fewer regions, and
+//! one that is [unfit](fitness) has none.
 //!
 //! Each run of a node rewrites `nodes/RUN`, twice a second if [pings](heartbeat) leave any doubt. No
 //! clocks are compared: a node is dead once it has shown no sign of life over several of this node's
@@ -13,9 +14,11 @@ mod crowds;
 mod fitness;
 mod forward;
 mod heartbeat;
+mod pace;
 mod relays;
 mod running;
 mod upgrade;
+mod weight;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,9 +41,11 @@ pub(crate) use heartbeat::PING_PATH;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
+pub use relays::Progress;
 use relays::Relays;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use weight::{FULL, Weight, claim};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admission::Seats;
@@ -113,6 +118,7 @@ struct Liveness {
     committed: Instant,
     /// What it last said of itself, and when.
     said: Option<(Condition, Instant)>,
+    weight: Weight,
     /// It has found this node stuck.
     passes_this_over: bool,
 }
@@ -132,6 +138,10 @@ impl Peer {
 
     fn lacks_seats(&self) -> bool {
         self.liveness.lock().said.is_some_and(|(condition, _)| condition.lacks_seats)
+    }
+
+    fn weight(&self) -> Weight {
+        self.liveness.lock().weight
     }
 
     fn passes_this_over(&self) -> bool {
@@ -194,18 +204,38 @@ impl Cluster {
 
     /// The node that should write `region`, unless that is this one.
     pub fn writer(&self, region: &str) -> Option<Arc<Peer>> {
-        let rank = |url: &str| cellsync_protocol::routes::rank(url, region);
-        let (stands_aside, peers) = (self.stands_aside(), self.peers.lock());
-        let able = peers.as_ref()?.values().filter(|p| p.takes_requests());
-        let best = able.max_by_key(|peer| rank(&peer.info.url))?;
-        (stands_aside || rank(&best.info.url) > rank(&self.info.url)).then(|| best.clone())
+        self.writer_by(region, |own| own.now, |theirs| theirs.now)
     }
 
     /// Whether this node can suppose that no other writes `region`: it is the writer, and every node
     /// has had time to see that.
     pub fn is_sole_writer(&self, region: &str) -> bool {
-        let is_calm = self.doubted.lock().elapsed() >= self.beats(2 * BEATS_TO_DEATH);
-        is_calm && self.is_recent(*self.watched.lock()) && self.writer(region).is_none()
+        self.doubted.lock().elapsed() >= self.time_to_agree()
+            && self.is_recent(*self.watched.lock())
+            && self.writer_by(region, |own| own.bounds().0, |theirs| theirs.bounds().1).is_none()
+    }
+
+    /// The writer, given how to read this node's weight and the others'.
+    fn writer_by(
+        &self,
+        region: &str,
+        own: fn(Weight) -> f64,
+        theirs: fn(Weight) -> f64,
+    ) -> Option<Arc<Peer>> {
+        // Nodes of release 0.5.0 know of no weights, and all must agree.
+        let has_weights = self.is_of_one_build();
+        let claim = |url: &str, weight| claim(url, if has_weights { weight } else { FULL }, region);
+        let own = (!self.stands_aside()).then(|| claim(&self.info.url, own(self.weight())));
+        let peers = self.peers.lock();
+        let able = peers.as_ref()?.values().filter(|peer| peer.takes_requests());
+        let claims = able.map(|peer| (claim(peer.url(), theirs(peer.weight())), peer));
+        let (best, peer) = claims.reduce(|best, next| if next.0 > best.0 { next } else { best })?;
+        (Some(best) > own).then(|| peer.clone())
+    }
+
+    /// How long it takes all nodes to see a change of writers.
+    fn time_to_agree(&self) -> Duration {
+        self.beats(2 * BEATS_TO_DEATH)
     }
 
     /// Whether this node is shutting down.
@@ -309,6 +339,7 @@ impl Cluster {
                 absence: Absence::default(),
                 committed: now,
                 said: None,
+                weight: Weight::default(),
                 passes_this_over: false,
             };
             let peer = Peer {

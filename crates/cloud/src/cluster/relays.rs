@@ -1,9 +1,11 @@
 //! Which relayed requests a writer is really working on.
 //!
 //! It may answer pings on an old connection while it takes no new one, or while a request or its
-//! answer is stuck on the way. So each has a number, and pings ask after those that are waiting.
+//! answer is stuck on the way. So each has a number, and pings ask after those that are waiting. One whose
+//! answer keeps arriving is not missing, though the writer is done with it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::{HeaderMap, Method, Request};
@@ -13,7 +15,7 @@ use cellsync_protocol::sealed_len;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Cluster, PEER_KEY};
+use super::{Cluster, PEER_KEY, Peer};
 
 /// On a relayed request, its number.
 pub(super) const NUMBER: &str = "cellsync-relay";
@@ -111,6 +113,21 @@ impl Relays {
             } else {
                 relay.missing.get_or_insert((now, now)).1 = now;
             }
+        }
+    }
+}
+
+/// An extension of a relayed request, by which [`Peers`](super::Peers) tell of a long answer's arrival.
+#[derive(Clone)]
+pub struct Progress(pub(super) Arc<Peer>, pub(super) u64);
+
+impl Progress {
+    /// Notes that more of the answer has come.
+    pub fn note(&self) {
+        let Progress(peer, number) = self;
+        peer.liveness.lock().answered = Instant::now();
+        if let Some(relay) = peer.relays.0.lock().get_mut(number) {
+            relay.missing = None;
         }
     }
 }

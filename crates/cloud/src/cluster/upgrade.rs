@@ -15,7 +15,9 @@ impl NodeInfo {
 impl Cluster {
     /// Whether every live node runs this very build, as far as this one knows.
     pub fn is_of_one_build(&self) -> bool {
-        self.peers().iter().all(|peer| !peer.is_alive() || peer.info.build == self.info.build)
+        let peers = self.peers.lock();
+        let mut peers = peers.iter().flat_map(|peers| peers.values());
+        peers.all(|peer| peer.info.build == self.info.build || !peer.is_alive())
     }
 
     /// A running node that [is too old](NodeInfo::is_too_old), for a node or a command that has not

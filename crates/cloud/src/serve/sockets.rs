@@ -2,27 +2,25 @@
 
 mod connection;
 mod delivery;
+mod front;
 mod handshake;
 mod peers;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
-use std::sync::Arc;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::time::Duration;
 
 use axum::Router;
-use axum_server::Handle;
 use axum_server::accept::DefaultAcceptor;
+use axum_server::{Handle, Server};
 use connection::{Counting, Gather, Limit};
+use front::{Admitted, Front};
 pub(super) use handshake::Handshakes;
 use hyper_util::rt::TokioTimer;
 pub(super) use peers::HttpPeers;
-use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
-
-use crate::admission::Connections;
 
 /// Room for a fleet that reconnects at once. The kernel may cap it.
 const BACKLOG: i32 = 8192;
@@ -62,11 +60,10 @@ pub(super) async fn serve(
     listener: TcpListener,
     tls: Option<Handshakes>,
     router: Router,
-    handle: Handle<SocketAddr>,
+    handle: Handle<Admitted>,
 ) -> io::Result<()> {
-    let server = axum_server::from_tcp(listener)?.first_request_timeout(SILENCE);
-    let server = server.accept_error_handler(warn_if_out_of_files);
-    let mut server = server.handle(handle);
+    let server = Server::<Admitted>::from_listener(Front::start(listener, router.clone())?);
+    let mut server = server.first_request_timeout(SILENCE).handle(handle);
     let mut http1 = server.http_builder().http1();
     http1.timer(TokioTimer::new()).header_read_timeout(SILENCE).max_buf_size(BUFFER_BYTES);
     http1
@@ -76,15 +73,10 @@ pub(super) async fn serve(
         .max_concurrent_streams(PEER_STREAMS)
         // Many relayed polls are cancelled at once when their devices' links are cut.
         .max_pending_accept_reset_streams(PEER_STREAMS as usize);
-    let connections = Arc::new(Connections::default());
-    // The server accepts nothing more until this has returned.
-    let service = tower::service_fn(move |_: SocketAddr| {
-        let (router, connections) = (router.clone(), connections.clone());
-        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        async move {
-            let connection = connections.admit(files).await;
-            Ok::<_, Infallible>(Counting { router, connection, gatherer: Default::default() })
-        }
+    let service = tower::service_fn(move |Admitted(connection)| {
+        let counting =
+            Counting { router: router.clone(), connection, gatherer: Default::default() };
+        std::future::ready(Ok::<_, Infallible>(counting))
     });
     match tls {
         Some(tls) => {
@@ -94,13 +86,5 @@ pub(super) async fn serve(
             let plain = Gather { then: Limit(DefaultAcceptor), has_tls: false };
             server.acceptor(plain).serve(service).await
         }
-    }
-}
-
-/// The server only pauses then, and devices would see nothing but timeouts.
-fn warn_if_out_of_files(_: Option<&SocketAddr>, error: &io::Error) {
-    if Errno::from_io_error(error) == Some(Errno::MFILE) {
-        let limit = getrlimit(Resource::Nofile).current;
-        tracing::warn!(limit, "{}", Connections::OUT_OF_FILES);
     }
 }

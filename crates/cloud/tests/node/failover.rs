@@ -4,6 +4,7 @@ mod every_call;
 mod false_alarms;
 mod full_network;
 mod panics;
+mod slow;
 mod unfit;
 
 use cellsync_cloud::Tuning;

@@ -29,6 +29,7 @@ impl Results {
         write!(f, "{}", self.phase_table())?;
         writeln!(f, "{}", self.requests())?;
         write!(f, "{}", self.activity_table(bulk))?;
+        write!(f, "{}", self.stall_table())?;
         writeln!(f, "{}", self.computing(bulk))
     }
 
@@ -120,6 +121,25 @@ impl Results {
             share(&|it| it.region == 0),
         ]);
         cells
+    }
+
+    /// What the longest stalls were made of.
+    fn stall_table(&self) -> Table {
+        let head = ["Stalls", "mean", "the last ended"].into_iter().chain(ACTIVITIES);
+        let line = |count: usize| {
+            let stalls = self.longest_stalls.get(..count)?;
+            let mean = |total: f64| format!("{:.1} s", total / count as f64);
+            let spent = stalls.iter().fold(Spent::default(), |sum, it| add(sum, &it.spent));
+            let mut cells = vec![
+                format!("the {count} longest"),
+                mean(stalls.iter().map(|it| it.length.as_secs_f64()).sum()),
+                format!("{} s", stalls.iter().map(|it| it.end).max()?.as_secs()),
+            ];
+            cells.extend(spent.map(|seconds| mean(seconds as f64)));
+            Some(cells)
+        };
+        let lines = [1, 10, 100].into_iter().filter_map(line);
+        Table([head.map(String::from).collect()].into_iter().chain(lines).collect())
     }
 
     fn computing(&self, bulk: usize) -> String {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Shared;
-use super::activity::{ACTIVITIES, Activity, Course};
+use super::activity::{ACTIVITIES, Activity, Course, Spent};
 use super::radio::Radio;
 use super::results::{Confirmation, Tally};
 use super::transport::Observer;
@@ -36,6 +36,7 @@ struct State {
     upload_left: Option<Instant>,
     /// Its link at the last confirmation.
     at_confirmation: Usage,
+    spent_at_confirmation: Spent,
     /// The longest link-up time that it has had to wait for one.
     longest_wait: Duration,
     caught_up: Option<Usage>,
@@ -83,6 +84,8 @@ impl Meter {
         let sending = self.shared.link.time_for(bytes);
         state.drained = is_drained.then_some(usage);
         state.lacks_seat = false;
+        let spent = state.course.spent;
+        let earlier = std::mem::replace(&mut state.spent_at_confirmation, spent);
         let (course, at) = (&mut state.course, self.shared.elapsed());
         course.first_confirmation.get_or_insert(at);
         (course.confirmed, course.drained) =
@@ -95,6 +98,7 @@ impl Meter {
             bytes,
             wait,
             stall: usage.up_time.saturating_sub(before.up_time + sending),
+            spent: std::array::from_fn(|activity| spent[activity] - earlier[activity]),
             met_link_fault: usage.faults() > before.faults(),
             is_last: is_drained,
         });

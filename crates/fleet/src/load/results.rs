@@ -19,6 +19,7 @@ use crate::report::{Latencies, Report};
 
 /// The resolution of a region's stalls.
 const TICK: Duration = Duration::from_millis(250);
+const STALLS_KEPT: usize = 100;
 pub const STARVED_AFTER: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct Results {
     pub(super) confirmations: Waits,
     /// Link-up time between a client's confirmations, less the time to send what they confirmed.
     pub(super) stalls: Waits,
+    /// The longest of those on good links that began once all had reconnected.
+    pub(super) longest_stalls: Vec<Stall>,
     /// From the first try of a connection until it can take a request.
     pub(super) handshakes: Latencies,
     /// Those that the cloud wasn't asked to hold, until their replies began.
@@ -100,6 +103,14 @@ impl Waits {
     }
 }
 
+/// One client's stall, when it ended, and what the client did meanwhile.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Stall {
+    pub length: Duration,
+    pub end: Duration,
+    pub spent: Spent,
+}
+
 /// A reply that confirmed some of a client's captures.
 pub struct Confirmation {
     pub at: Duration,
@@ -109,6 +120,8 @@ pub struct Confirmation {
     /// There is none if they came in an upload that was cut short.
     pub wait: Option<Duration>,
     pub stall: Duration,
+    /// What the client has done since its last confirmation.
+    pub spent: Spent,
     /// Whether the client's link was cut, or lost a reply, since its last confirmation.
     pub met_link_fault: bool,
     pub is_last: bool,
@@ -176,15 +189,33 @@ impl Results {
     }
 
     pub(super) fn confirm(&mut self, confirmation: Confirmation) {
-        let Confirmation { at, region, captures, bytes, wait, stall, met_link_fault, is_last } =
-            confirmation;
+        let Confirmation {
+            at,
+            region,
+            captures,
+            bytes,
+            wait,
+            stall,
+            spent,
+            met_link_fault,
+            is_last,
+        } = confirmation;
         wait.into_iter().for_each(|wait| self.confirmations.add(wait, met_link_fault));
         self.stalls.add(stall, met_link_fault);
+        if !met_link_fault && at >= stall + 2 * RAMP {
+            self.note_stall(Stall { length: stall, end: at, spent });
+        }
         self.region_ticks[region].insert(at.div_duration_f64(TICK) as u32);
         let longest_stall = if met_link_fault { Duration::ZERO } else { stall };
         let tally =
             Tally { captures, bytes, drained: is_last.into(), longest_stall, ..Tally::default() };
         self.count(at.as_secs(), &tally);
+    }
+
+    fn note_stall(&mut self, stall: Stall) {
+        let place = self.longest_stalls.partition_point(|it| it.length >= stall.length);
+        self.longest_stalls.insert(place, stall);
+        self.longest_stalls.truncate(STALLS_KEPT);
     }
 
     pub(super) fn finish_client(
@@ -212,6 +243,7 @@ impl Results {
         self.clients += other.clients;
         self.confirmations.merge(&other.confirmations);
         self.stalls.merge(&other.stalls);
+        other.longest_stalls.into_iter().for_each(|stall| self.note_stall(stall));
         self.handshakes.merge(&other.handshakes);
         self.polls.merge(&other.polls);
         self.courses.extend(other.courses);
@@ -298,6 +330,7 @@ mod tests {
                 bytes: 1,
                 wait: None,
                 stall: Duration::ZERO,
+                spent: Spent::default(),
                 met_link_fault: false,
                 is_last: Some(second) == seconds.last(),
             });

@@ -273,7 +273,7 @@ async fn the_burst_after_the_loss_of_another_node_makes_no_tablet_wait_for_a_sea
     node.add(560);
     for second in 0..8 {
         if second == 2 {
-            node.seats.note_lost_peer();
+            node.seats.note_takeover();
         }
         node.spend(2000.0);
         node.run(1).await;
@@ -288,7 +288,7 @@ async fn an_overloaded_node_limits_its_seats_though_others_keep_seeming_lost() {
         let mut node = Model::new(bottleneck, 1000);
         node.add(2000);
         for _ in 0..90 {
-            node.seats.note_lost_peer();
+            node.seats.note_takeover();
             node.run(1).await;
         }
         assert!(node.run(30).await >= 900.0 && node.seats.counts().0 < 1500);

@@ -23,7 +23,7 @@ use crate::node::{Cloud, RegionReport};
 /// A short delete takes several times as much here as in its frame.
 const MAX_CALL_BYTES: usize = 8 * MAX_UPLOAD_BYTES;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct WriterCall {
     /// How far the asking node has read the control log.
     pub control_slot: u64,
@@ -48,8 +48,20 @@ impl WriterCall {
     pub async fn make(self, cloud: &Cloud, region: &str, headers: &HeaderMap) -> Answer<Outcome> {
         // Frames are inline only once their upload has been offered to the writer.
         let has_inline_frames = self.upload.has_adds() && self.upload.object.is_none();
-        if has_inline_frames || cloud.cluster.writer(region).is_none() {
-            return self.serve(cloud, region).await;
+        let was_tried_here = cloud.cluster.writer(region).is_none();
+        if was_tried_here {
+            tokio::select! {
+                biased;
+                outcome = self.clone().serve(cloud, region) => return outcome,
+                () = cloud.cluster.until_given_up(region) => {}
+            }
+        }
+        match (has_inline_frames, was_tried_here) {
+            (true, true) => {
+                return Err(ApiError::unavailable("its region has moved to another node"));
+            }
+            (true, false) => return self.serve(cloud, region).await,
+            (false, _) => {}
         }
         // The path tells the cluster whether an answer proves that the writer can commit.
         let work = if self.upload.parts.is_empty() { "streams" } else { "upload" };
@@ -58,6 +70,7 @@ impl WriterCall {
         let request =
             request.body(encode(&self).into()).expect("a region's name is safe in a path");
         let Forwarded { answer, in_doubt } = cloud.cluster.forward(region, &request).await;
+        let in_doubt = in_doubt || was_tried_here;
         let outcome = match answer {
             None => self.serve(cloud, region).await,
             Some(answer) => relayed(answer)

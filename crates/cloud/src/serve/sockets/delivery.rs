@@ -23,6 +23,8 @@ use crate::admission::{Connection, Exchange, Unfinished};
 use crate::socket::OwnPace;
 
 const CHUNK_BYTES: usize = 16 << 10;
+/// Another node's link is quick, and on a late node each chunk waits for two turns of its tasks.
+const PEER_CHUNK_BYTES: usize = 512 << 10;
 /// A connection buffers as much anyway.
 const SHORT_BYTES: u64 = super::BUFFER_BYTES as u64;
 /// The time for those, whose progress the server doesn't show. It is enough at 4 kbps.
@@ -109,6 +111,7 @@ async fn pass_on(
     // A slice pins the whole reply for as long as the server has it. That is little longer than this
     // task does, if the connection is closed for it or is another node's.
     let may_slice = connection.is_exempt() && body.size_hint().exact().is_some();
+    let chunk_bytes = if connection.is_peer() { PEER_CHUNK_BYTES } else { CHUNK_BYTES };
     let (mut frames, mut pace) = (body.into_data_stream(), Pace::new(SILENCE));
     // The server would take several, and keep them for as long as a slow link needs.
     let turns = Arc::new(Semaphore::new(1));
@@ -119,7 +122,7 @@ async fn pass_on(
         }
         while !rest.is_empty() {
             let turn = pace.wait_for(turns.clone().acquire_owned()).await?.ok()?;
-            let length = rest.len().min(CHUNK_BYTES);
+            let length = rest.len().min(chunk_bytes);
             let slice = rest.split_to(length);
             let bytes = if may_slice { slice } else { Bytes::copy_from_slice(&slice) };
             sender.send(Some(Bytes::from_owner(Unsent { bytes, _held: turn }))).await.ok()?;
@@ -183,6 +186,15 @@ mod tests {
         assert_eq!(unsent.as_ptr(), start);
         sleep(SILENCE + 2 * PATIENCE).await;
         assert!(connection.is_closed());
+    }
+
+    #[tokio::test]
+    async fn another_node_gets_a_long_reply_in_few_turns() {
+        let connection = Connections::default().admit(100).await;
+        connection.note_peer();
+        let reply =
+            deliver(Response::new(Body::from(vec![0; 2 << 20])), Exchange::begin(connection));
+        assert_eq!(reply.into_body().into_data_stream().count().await, 4);
     }
 
     #[tokio::test(start_paused = true)]

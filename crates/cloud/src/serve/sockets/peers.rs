@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::PEER_STREAMS;
-use crate::Peers;
+use crate::{Peers, Progress};
 
 /// How the paths end of the calls that each device causes.
 const DEVICE_CALLS: [&str; 3] = ["/poll", "/upload", "/streams"];
@@ -69,9 +69,16 @@ impl Peers for HttpPeers {
         let client = shared.as_ref().map_or(&self.separate, |(client, _)| client);
         let request = client.request(parts.method, format!("{url}{}", parts.uri));
         let sent = request.headers(parts.headers).body(body).send();
-        let answer = sent.await.map_err(io_error)?;
+        let mut answer = sent.await.map_err(io_error)?;
         let (status, headers) = (answer.status(), answer.headers().clone());
-        let mut response = Response::new(answer.bytes().await.map_err(io_error)?);
+        let note_progress = || parts.extensions.get().into_iter().for_each(Progress::note);
+        note_progress();
+        let mut chunks = Vec::new();
+        while let Some(chunk) = answer.chunk().await.map_err(io_error)? {
+            note_progress();
+            chunks.push(chunk);
+        }
+        let mut response = Response::new(Bytes::from(chunks.concat()));
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }

@@ -43,6 +43,16 @@ async fn a_network_that_holds_up_relays_for_all_moves_no_region() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_answer_costs_its_writer_nothing_unless_it_stands_still() {
+    for (pauses, failovers) in [(vec![seconds(1); 12], 0.0), (vec![seconds(12)], 1.0)] {
+        let [writer, other, _] = writer_first(&Cluster::new(Tuning::default())).await;
+        writer.answer_pauses.send_replace(pauses);
+        assert_eq!(other.region("north").await, (1, 1));
+        assert_eq!(other.metric("cellsync_failovers_total").await, failovers);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_network_that_never_carries_a_relay_only_delays_writes() {
     let nodes = writer_first(&Cluster::new(Tuning::default())).await;
     hold_relays(&nodes, true);

@@ -14,10 +14,12 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::writer_first;
 use crate::rig::*;
+use crate::upgrade::start_node_of;
 
 /// Upserts about 10 KB.
 pub(super) async fn upsert_many(node: &Member) {
@@ -34,7 +36,7 @@ pub(super) async fn metrics(nodes: &[Member], name: &str) -> Vec<f64> {
 }
 
 /// The writers of `north` that the nodes name to a tablet, without repeats.
-async fn named_writers(tablet: &Tablet, nodes: &[Member]) -> Vec<String> {
+pub(super) async fn named_writers(tablet: &Tablet, nodes: &[Member]) -> Vec<String> {
     let mut named = Vec::new();
     for node in nodes {
         let answer = tablet.send(node, Tablet::body(&[1], &[])).await;
@@ -186,7 +188,7 @@ pub(super) async fn with_pauses(work: impl Future<Output = ()>, pause: watch::Re
 }
 
 /// Three nodes whose upkeep gets the processor only as often as each one's sender says.
-async fn starvable(cluster: &Cluster) -> (Vec<Member>, Vec<watch::Sender<Duration>>) {
+pub(super) async fn starvable(cluster: &Cluster) -> (Vec<Member>, Vec<watch::Sender<Duration>>) {
     let (mut nodes, mut pauses) = (Vec::new(), Vec::new());
     for _ in 0..3 {
         let (node, (sender, pause)) = (cluster.start_idle().await, watch::channel(Duration::ZERO));
@@ -198,9 +200,24 @@ async fn starvable(cluster: &Cluster) -> (Vec<Member>, Vec<watch::Sender<Duratio
     (nodes, pauses)
 }
 
+/// The same beside a node that beats as release 0.5.0 does, so that a starved one stands aside.
+async fn starvable_in_an_upgrade() -> (Vec<Member>, Vec<watch::Sender<Duration>>) {
+    let cluster = Cluster::new(Tuning::default());
+    let nodes = starvable(&cluster).await;
+    begin_upgrade(&cluster).await;
+    nodes
+}
+
+pub(super) async fn begin_upgrade(cluster: &Cluster) -> JoinHandle<()> {
+    let old_node = start_node_of(cluster, "0.5.0", 4, seconds(1) / 2).await;
+    // A node at rest reads no heartbeats for two minutes.
+    wait(125).await;
+    old_node
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_starved_writer_loses_its_regions_unless_all_are_starved() {
-    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+async fn in_an_upgrade_a_starved_writer_loses_its_regions_unless_all_are_starved() {
+    let (nodes, pauses) = starvable_in_an_upgrade().await;
     let tablet = Tablet::enroll(&nodes[0], "t", "north").await;
     let writer = named_writers(&tablet, &nodes).await;
     let at = nodes.iter().position(|node| node.url == writer[0]).unwrap();
@@ -286,7 +303,7 @@ async fn the_last_node_never_stands_aside() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_has_time_cuts_a_long_absence_short_once_the_others_have_none() {
-    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    let (nodes, pauses) = starvable_in_an_upgrade().await;
     let pause = Duration::from_millis(300);
     let until_health = async |status| {
         while health(&nodes[0]).await != status {
@@ -306,8 +323,10 @@ async fn a_node_that_has_time_cuts_a_long_absence_short_once_the_others_have_non
 
 /// A node that is throttled in step with its beats may seem prompt at each of them.
 #[tokio::test(start_paused = true)]
-async fn a_writer_that_is_late_between_its_beats_stays_away_until_it_is_not() {
-    let [writer, ..] = writer_first(&Cluster::new(Tuning::default())).await;
+async fn in_an_upgrade_a_writer_that_is_late_between_its_beats_stays_away_until_it_is_not() {
+    let cluster = Cluster::new(Tuning::default());
+    let [writer, ..] = writer_first(&cluster).await;
+    begin_upgrade(&cluster).await;
     let (pause, pauses) = watch::channel(Duration::from_millis(400));
     tokio::spawn(with_pauses(writer.node.clone().watch_load(), pauses));
     wait(6).await;
@@ -338,7 +357,7 @@ async fn a_paused_writer_is_left_within_three_seconds_of_its_pause() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_stands_aside_is_back_soon_after_the_others_lose_the_store() {
-    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    let (nodes, pauses) = starvable_in_an_upgrade().await;
     pauses[0].send_replace(Duration::from_millis(300));
     wait(15).await;
     assert_eq!(health(&nodes[0]).await, 503);
@@ -350,7 +369,7 @@ async fn a_node_that_stands_aside_is_back_soon_after_the_others_lose_the_store()
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_stands_aside_is_back_once_the_others_can_only_read() {
-    let (nodes, pauses) = starvable(&Cluster::new(Tuning::default())).await;
+    let (nodes, pauses) = starvable_in_an_upgrade().await;
     pauses[0].send_replace(Duration::from_millis(300));
     wait(15).await;
     nodes[1..].iter().for_each(|node| *node.link.refused.lock() = Some(""));

@@ -73,6 +73,8 @@ pub struct Member {
     pub takes_only_pings: watch::Sender<bool>,
     /// How long requests from other nodes take to arrive.
     pub peer_delay: watch::Sender<Duration>,
+    /// The pauses between the pieces of its answers to other nodes, other than to pings.
+    pub answer_pauses: watch::Sender<Vec<Duration>>,
     disk: Arc<MemoryDisk>,
     pub router: Router,
     key: String,
@@ -87,6 +89,8 @@ impl Peers for Network {
         }
         let member =
             self.0.lock().get(url).cloned().ok_or(std::io::ErrorKind::ConnectionRefused)?;
+        let progress = request.extensions().get::<cellsync_cloud::Progress>().cloned();
+        let pauses = member.answer_pauses.borrow().clone();
         // A request that was sent arrives, even if its sender has given up.
         let arrive = async move {
             _ = member.deaf.subscribe().wait_for(|deaf| !deaf).await;
@@ -98,7 +102,12 @@ impl Peers for Network {
             _ = member.takes_only_pings.subscribe().wait_for(|only| is_ping || !only).await;
             member.send(request.map(Body::from)).await
         };
-        Ok(tokio::spawn(arrive).await?)
+        let answer = tokio::spawn(arrive).await?;
+        for (progress, pause) in progress.iter().cycle().zip(pauses) {
+            progress.note();
+            tokio::time::sleep(pause).await;
+        }
+        Ok(answer)
     }
 }
 
@@ -236,6 +245,7 @@ impl Cluster {
             deaf,
             takes_only_pings: watch::Sender::new(false),
             peer_delay: watch::Sender::default(),
+            answer_pauses: watch::Sender::default(),
             disk,
             router,
             key: KEY.into(),

@@ -13,7 +13,7 @@ The figure itself listed what can't be reclaimed, and the list was short, so [ap
 
 **The deal** is a pure function of the room and of each index's sizes: planes, outlines, the planes of a first download, and the page cache for the rest. Only the page cache's plan looks at what is held, and nothing looks at that plan.
 
-**Margins are on the room, not on the state.** An index gets what the deal gives it, and keeps what the deal would give with 80 MiB more for planes, or 40 MiB for outlines. So what has just been begun is never due to be dropped. A test checks that no whole index's share shrinks as the room grows.
+**Margins are on the room, not on the state.** An index gets what the deal gives it, and keeps what the deal would give with 80 MiB more for planes, or 24 MiB for outlines. So what has just been begun is never due to be dropped. A test checks that no whole index's share shrinks as the room grows.
 
 **Time tells a burst from a change.** Offered outlines are dropped, or exchanged for finer or coarser ones, only after a minute in which they were never right. What the kernel can't take is dropped at once, and returns at most twice a minute.
 

@@ -10,8 +10,10 @@ use crate::blob_store::{CODES_RANK, RankBytes, SLACK_BYTES, are_nearly_all_codes
 /// The planes that outlines may have, the best first. Each one fewer doubles their error.
 pub(crate) const OUTLINE_PLANES: [usize; 3] = [4, 3, 2];
 
-/// Planes and outlines leave at least this much for the page cache, and for the app to grow by.
-const SPARED_BYTES: u64 = 160 << 20;
+/// Planes leave at least this much for the page cache, and for the app to grow by.
+const SPARED_BY_PLANES: u64 = 160 << 20;
+/// With any less to spare, the kernel would keep taking pages of the outlines.
+const SPARED_BY_OUTLINES: u64 = 144 << 20;
 
 /// What one index could use.
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,7 +42,7 @@ pub(crate) struct Share {
 
 /// What so many bytes of planes must leave. They can't be evicted, and a node has many.
 pub(super) fn spared_by_planes(bytes: u64) -> u64 {
-    SPARED_BYTES.max(bytes / 2)
+    SPARED_BY_PLANES.max(bytes / 2)
 }
 
 /// Deals out a `room` that is taken to be `extra` bytes larger: planes, then outlines, and then the
@@ -69,8 +71,7 @@ pub(super) fn deal(room: &Room, extra: i64, all: &[Needs]) -> Vec<Share> {
         return shares;
     }
 
-    // With any less to spare, the kernel would keep taking their pages.
-    let fits = |taken: u64| taken + SPARED_BYTES.max(taken / 4) <= anonymous;
+    let fits = |taken: u64| taken + SPARED_BY_OUTLINES.max(taken / 4) <= anonymous;
     let fits_all = |&kind: &usize| fits(planes + sum(&|it| it.outline_bytes[kind]));
     let kind = (0..OUTLINE_PLANES.len()).find(fits_all).unwrap_or(OUTLINE_PLANES.len() - 1);
     let mut outlines = 0;
@@ -163,7 +164,7 @@ mod tests {
                     taken += kind.map_or(0, |kind| needs.outline_bytes[kind]);
                     taken += u64::from(share.has_planes) * needs.planes_bytes;
                 }
-                assert!(taken == 0 || taken + SPARED_BYTES <= bytes);
+                assert!(taken == 0 || taken + SPARED_BY_OUTLINES <= bytes);
                 before = shares;
             }
         }

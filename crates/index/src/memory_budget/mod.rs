@@ -18,8 +18,8 @@ use crate::blob_store::RankBytes;
 
 /// An index keeps its planes until the room is so much less than it took to get them.
 const PLANES_MARGIN: i64 = 80 << 20;
-/// The same for its outlines. With so much more than finer ones take, it gets those.
-const OUTLINES_MARGIN: i64 = 40 << 20;
+/// The same for its outlines.
+const OUTLINES_MARGIN: i64 = 24 << 20;
 /// It keeps them until the codes would fit with so much to spare.
 const CODES_MARGIN: i64 = 256 << 20;
 
@@ -127,7 +127,7 @@ impl Claim {
         let Some(look) = self.look() else { return Verdict::Drop };
         let has_room = look.share(OUTLINES_MARGIN).outline_planes >= planes;
         let is_right = has_room
-            && look.share(-OUTLINES_MARGIN).outline_planes <= planes
+            && look.share(0).outline_planes <= planes
             && look.share(-CODES_MARGIN).lacks_codes;
         let since = &mut self.stated.lock().misfit_since;
         *since = (!is_right).then(|| since.unwrap_or_else(Instant::now));

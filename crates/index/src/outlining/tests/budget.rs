@@ -58,7 +58,7 @@ async fn regions_that_share_a_cap_get_outlines_together_and_come_to_rest_under_a
         (2000, planes, None),
         (900, planes, Some(4)),
         (60, none, None),
-        (200, planes, Some(2)),
+        (185, planes, Some(2)),
         (400, planes, Some(4)),
         (1500, planes, None),
     ];

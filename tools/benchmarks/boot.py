@@ -109,7 +109,9 @@ def fill(folder: Path) -> None:
     with (folder / "base.npy").open("wb") as file:
         file.write(b"\x93NUMPY\1\0\x76\0" + f"{shape!r:117}\n".encode())
         file.writelines(map(records, range(TOPICS)))
-    cli("init", "--store", folder / "store")
+    # The nodes of some releases begin a cloud by themselves, and those have no such command.
+    init = [CELLSYNC, "init", "--store", folder / "store"]
+    subprocess.run(init, env=ENV, capture_output=True, check=False)
     with server("cloud", "--store", folder / "store", "--cache", folder / "cache") as cloud:
         ENV["CELLSYNC_URL"] = cloud
         call(cloud, "collection", {"dim": DIM, "metric": "cosine"}, "PUT")

@@ -171,7 +171,8 @@ impl Urls {
                 home + 1 + (self.cuts / per_detour - 1) % (self.count() - 1).max(1)
             }
             Some(home) => home,
-            None => place + 1,
+            None if was_cut => place + 1,
+            None => self.others_by_trust().next().unwrap_or(place),
         });
     }
 
@@ -195,7 +196,11 @@ impl Urls {
             let not_before = self.all[place % self.count()].not_before;
             not_before.map_or(Duration::ZERO, |end| end.saturating_duration_since(Instant::now()))
         };
-        let place = (self.place()..).take(self.count()).min_by_key(rest).expect("it has a URL");
+        if rest(&self.place()).is_zero() {
+            return Duration::ZERO;
+        }
+        let places = [self.place()].into_iter().chain(self.others_by_trust());
+        let place = places.min_by_key(rest).expect("it has a URL");
         let rest = rest(&place);
         if place != self.place() {
             self.go_to(place);
@@ -239,6 +244,14 @@ impl Urls {
 
     fn place(&self) -> usize {
         self.visit % self.count()
+    }
+
+    /// The places after this one, with those last that have lately failed. They may be of lost nodes.
+    fn others_by_trust(&self) -> impl Iterator<Item = usize> + use<> {
+        let mut others =
+            Vec::from_iter((1..self.count()).map(|ahead| (self.place() + ahead) % self.count()));
+        others.sort_by_key(|&place| is_recent(self.all[place].failed));
+        others.into_iter()
     }
 
     fn place_of(&self, url: &str) -> Option<usize> {
@@ -335,6 +348,21 @@ mod tests {
             urls.rest(&urls.current(), Duration::from_secs(seconds));
             let rest = urls.skip_resting();
             assert_eq!((host(&urls), rest.as_secs()), next);
+        }
+    }
+
+    #[test]
+    fn a_device_that_is_turned_away_passes_over_the_node_that_it_has_lost() {
+        for is_asked_to_rest in [false, true] {
+            let mut urls = at_a();
+            urls.replace(&urls.current(), "http://c");
+            if is_asked_to_rest {
+                urls.rest(&urls.current(), DISTRUST);
+                urls.skip_resting();
+            } else {
+                fail(&mut urls, false);
+            }
+            assert_eq!(host(&urls), 'b');
         }
     }
 

@@ -55,16 +55,12 @@ impl Step {
         match self {
             Step::Begin(planes) => {
                 records.outlines = Outlines::new(records.anchors().space(), planes);
-                store.set_outlined(true);
                 records.derive_outlines(store, disk);
             }
             Step::Extend => records.derive_outlines(store, disk),
             Step::Drop | Step::DropAtOnce => records.outlines = Outlines::default(),
         }
-        // A review of the page cache may evict the codes that the next steps will read.
-        if records.outlines.is_empty() || !records.outlines.lag(records.end()) {
-            store.set_outlined(!records.outlines.is_empty());
-        }
+        store.set_outlined(!records.outlines.is_empty());
     }
 }
 

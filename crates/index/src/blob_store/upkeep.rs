@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use cellsync_host::{Advice, fetch_all};
+use cellsync_host::Advice;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::garbage::{self, Garbage};
 use super::kind::Stream;
-use super::{BlobId, BlobStore, FETCH_GAP_BYTES, Location};
+use super::{BlobId, BlobStore, Location};
 use crate::Result;
 use crate::memory_budget::Claim;
 
@@ -142,20 +142,6 @@ impl BlobStore {
     pub fn set_outlined(&mut self, is_outlined: bool) {
         self.cache.is_outlined = is_outlined;
         self.review_cache(false);
-    }
-
-    /// Starts loading some blobs. Reading around the pages that searches have loaded would take a
-    /// request for each gap, so it evicts those first.
-    pub fn fetch_afresh(&self, ids: &[BlobId]) {
-        let is_mostly_on_disk = |it: &&Location| {
-            let uncached =
-                self.segments.file(it.segment).map(|file| file.uncached_bytes(it.range()));
-            uncached.is_some_and(|bytes| 2 * bytes > it.len.into())
-        };
-        let locations = ids.iter().filter_map(|id| self.locations.get(id));
-        locations.filter(is_mostly_on_disk).for_each(|it| self.segments.advise(it, Advice::Cold));
-        let blobs = Vec::from_iter(ids.iter().filter_map(|&id| self.get(id)));
-        fetch_all(blobs.iter().map(|blob| &blob[..]), FETCH_GAP_BYTES);
     }
 
     /// Frees the memory of some blobs.

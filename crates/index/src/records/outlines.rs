@@ -29,10 +29,6 @@ const BLOCK_ROWS: Row = 32 * STRIPE_ROWS;
 /// Searches read the codes of the newest rows, until those are so many.
 const LAGGING_ROWS: Row = 128;
 
-/// The codes of so many further rows are asked for meanwhile. After a boot, each search that lacks
-/// outlines queues hundreds of reads, and upkeep would get only one block in between.
-const AHEAD_ROWS: Row = 4 * BLOCK_ROWS;
-
 const MARK: u8 = 1;
 
 /// Immutable, and cheap to clone.
@@ -44,8 +40,6 @@ pub(crate) struct Outlines {
     blocks: Arc<Vec<Arc<Block>>>,
     /// No later row has one.
     end: Row,
-    /// How many stripes of codes the disk has been asked for.
-    fetched_stripes: u32,
 }
 
 /// The outlines of those of some rows that were live, back to back.
@@ -214,10 +208,9 @@ impl Records {
         let live = Vec::from_iter(set_bits(words.iter().copied()).map(|at| rows.start + at));
         let lacking = live.iter().filter(|&&row| !self.outlines.has(row));
         let stripes = Vec::from_iter(lacking.map(|row| row / STRIPE_ROWS).dedup());
-        let wanted = self.end().min(rows.end + AHEAD_ROWS).div_ceil(STRIPE_ROWS);
-        store.fetch_afresh(&self.code_blobs(self.outlines.fetched_stripes..wanted));
-        self.outlines.fetched_stripes = self.outlines.fetched_stripes.max(wanted);
-        let ids = self.code_blobs(stripes.iter().copied());
+        let ids = stripes.iter().flat_map(|&stripe| self.pages.blobs(stripe)).map(|(id, _)| id);
+        let has_codes = |id: &BlobId| ![kind::TEXTS, kind::FRAGMENT_TEXTS].contains(&id.kind);
+        let ids = Vec::from_iter(ids.filter(has_codes));
         let blobs = Vec::from_iter(ids.iter().filter_map(|&id| store.blob(id)));
         fetch_all(blobs.iter().map(|blob| &blob.unchecked()[..]), FETCH_GAP_BYTES);
         let (memory, has_loss) = self.outline(&live, &stripes);
@@ -234,11 +227,6 @@ impl Records {
             None => blocks.push(block.into()),
         }
         self.outlines.end = self.outlines.end.max(rows.end);
-    }
-
-    fn code_blobs(&self, stripes: impl Iterator<Item = u32>) -> Vec<BlobId> {
-        let ids = stripes.flat_map(|stripe| self.pages.blobs(stripe)).map(|(id, _)| id);
-        ids.filter(|id| ![kind::TEXTS, kind::FRAGMENT_TEXTS].contains(&id.kind)).collect()
     }
 
     /// The outlines of some `live` rows, from their codes in these `stripes`, and elsewhere from the

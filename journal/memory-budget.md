@@ -29,6 +29,25 @@ A reader held `&[u8]` over pages that could turn to zeros, so the compiler was f
 
 A loss used to give up its block of 32,768 rows. Now it only makes readers of that block look at the marks first, and upkeep reads the codes of just the stripes that lack any.
 
+A full tablet under 1,000 MB gave the same hits before and after, for 1,000 searches with and without a filter of 1%. In three runs each on a busy VM, the median was 5.2 to 10.3 ms before and 4.6 to 6.0 after, so any cost of the copy is under that noise.
+
+## After a boot
+
+`trials memory --memory-mb 1000 --slow-disk 600`, on a VM with a load of 50 to 150 on 32 cores, without link-time optimization. Recall was 0.994 to 0.996 in each run.
+
+| | Runs | Slowest search, s | Searches over 0.4 s | Warm after, s |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 1 | 7.5 | not counted | 91 |
+| **The open asks for the leaves, and none is evicted under a search** | 2 | 2.8, 3.3 | 14, 19 | 30 |
+| And upkeep asks for four blocks of codes ahead of their outlines (86159eb8) | 3 | 3.9 to 5.7 | 6 to 10 | 20 to 23 |
+
+Leaves are padded, so a search asked for each by itself. In the order of their files they take about 140 requests, and the first search took 0.5 s or less. They are let go only when the last snapshot without their planes has gone. The two changes were not measured apart.
+
+**The target of 1 s is missed.** The slowest search is now a scattered query that comes before the outlines. It made 1,700 to 2,000 requests, nearly all for codes, and the disk serves 600 in a second. Ordinary queries make up to 700 then.
+Only fewer candidates would help, or outlines that are there at the open, which would take 416 MB of disk.
+
+Reading ahead brought the outlines sooner. But the hard search then queued behind upkeep's reads, and kept its snapshot, which lacked them. So it was taken out.
+
 ## Options that lost
 
 These were reasoned, and not built.
@@ -41,6 +60,11 @@ These were reasoned, and not built.
 | Dropping them once half are lost | It needs a census of pages. And with a quarter lost for good, searches would read hundreds of codes for ever. |
 | Skipping an index that doesn't fit, for a later one that does | More room could then take a share away, and margins on the room would no longer prevent a loop. |
 | Finding a hidden limit by offering a probe | It would push out the page cache at each step. |
+
+## A wrong guess
+
+Finer outlines at first needed 40 MiB more than their share, as a margin. `upkeep_spins_beside_another_process_under_the_cap.py` then failed in one run of two: its outlines didn't return in full after the other process had gone. That run left no trace.
+The likely cause is that they were begun with fewer planes while the other's memory was still being freed, and its cap has only 18 MiB to spare. The minute's wait already prevents a loop, so that margin went, and outlines now leave 144 MiB in place of 160.
 
 ## What it can't see
 

@@ -7,7 +7,7 @@
 //! | one caller's requests at once | [`ConcurrencyLimit`] | is refused |
 //! | one connection's requests that have no caller | [`Connection`] | is not read |
 //! | connections that no caller uses | [`Connections`] | closes the oldest |
-//! | devices that upload captures, for the processors, the link and the store | [`Seats`] | is told when to return |
+//! | devices that are served, for the processors, the link and the store | [`Seats`] | is told when to return |
 //! | processor time for TLS handshakes | [`HandshakeQueue`] | waits |
 //!
 //! The limits on rates and on jobs are in [`cellsync_store::limits`].
@@ -26,4 +26,4 @@ pub(crate) use connections::Connections;
 pub(crate) use download_cache::DownloadCache;
 pub(crate) use exchange::{Connection, Exchange, Unfinished};
 pub(crate) use handshakes::HandshakeQueue;
-pub(crate) use seats::Seats;
+pub(crate) use seats::{Errand, Seats};

@@ -1,8 +1,12 @@
-//! Seats and appointments: which devices may upload captures to this node now.
+//! Seats and appointments: which devices this node serves now.
 //!
-//! A node gives as many seats as it [keeps up with](super::seat_limit). Any other device is told when
-//! to return, and costs nothing until then. One that has waited its share takes the oldest seat.
+//! Captures need a seat, and a node gives as many as it [keeps up with](super::seat_limit). Any other
+//! device is [told when to return](book). One that has waited its share takes the oldest seat.
+//!
+//! Those who wait cost time too, just by being online. So once they outnumber the seated, the node is
+//! *packed*, and serves them only on *visits*.
 
+mod book;
 #[cfg(test)]
 mod tests;
 
@@ -10,7 +14,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use book::{Book, Lane};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,11 +28,11 @@ const ROUND: Duration = Duration::from_secs(1);
 const SEAT_KEPT: Duration = Duration::from_secs(10);
 /// About how long a device has its seat while others wait. Changing over wastes a few seconds.
 const TURN: Duration = Duration::from_secs(120);
-/// The longest appointment. A tablet of 0.4.0 sends no delete of its own meanwhile.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
-/// A refusal costs about as much as an upload, and only a device that returns can fill a free seat. So
-/// appointments are spaced for one return in so many of the uploads that the node has shown it can take.
-const UPLOADS_PER_RETURN: f64 = 12.0;
+/// Arrivals alone fill this much of a node's time at twice its capacity, and seats are few meanwhile. So
+/// it is packed only once those who wait have outnumbered the seated for longer.
+const OUTNUMBERED_FOR: Duration = Duration::from_secs(10);
+/// What a tablet's link carries in a second, by which a seat is kept for a download.
+const LINK_BYTES_PER_SECOND: u64 = 25_000;
 /// A node is short of seats for this long after it has refused one.
 const SHORTAGE: Duration = Duration::from_secs(10);
 /// A node whose store is only full confirms some upload within this time.
@@ -51,14 +56,15 @@ struct State {
     /// Both are by the hash of a device's name.
     seated: BTreeMap<u64, Place>,
     waiting: BTreeMap<u64, Place>,
+    book: Book,
     limit: SeatLimit,
     lateness: Duration,
     round_began: Option<Instant>,
+    /// When captures were last refused.
     last_refusal: Option<Instant>,
     /// When an upload was last confirmed, or the seats in use were last few.
     last_progress: Option<Instant>,
-    /// Since when some device has been waiting.
-    crowded_since: Option<Instant>,
+    outnumbered_since: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,52 +72,86 @@ struct Place {
     since: Instant,
     /// When its device counts as gone, unless it is heard from.
     lapses: Instant,
-    has_appointment: bool,
 }
 
 impl Place {
     fn new() -> Place {
         let since = Instant::now();
-        Place { since, lapses: since + SEAT_KEPT, has_appointment: false }
+        Place { since, lapses: since + SEAT_KEPT }
     }
+}
+
+/// What a device asks for, other than to have captures logged.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Errand {
+    /// Or any other upload with no captures, such as one of deletes.
+    Survey,
+    /// Or a download.
+    Poll,
+    /// By a device that has so many regions.
+    HeldPoll { regions: usize },
+    LongDownload { bytes: u64 },
 }
 
 impl Seats {
     /// Whether `device` has a seat, which it then keeps for a while longer.
     pub fn renew(&self, device: &str) -> bool {
-        let mut state = self.state.lock();
-        state.end_round_if_due();
-        let seat = state.seated.get_mut(&xxh3_64(device.as_bytes()));
-        seat.map(|seat| seat.lapses = Instant::now() + SEAT_KEPT).is_some()
+        self.current().keep_seat(xxh3_64(device.as_bytes()), SEAT_KEPT)
     }
 
-    /// Gives `device` a seat, or else the time until its appointment.
+    /// Gives `device` a seat for its captures, or else the time until its appointment.
     pub fn ask(&self, device: &str) -> Result<(), Duration> {
-        let (device, state) = (xxh3_64(device.as_bytes()), &mut *self.state.lock());
-        let mut place = state.waiting.remove(&device).unwrap_or_else(Place::new);
-        let rivals_per_seat = (state.waiting.len() + 1) as f64 / state.limit.get() as f64;
-        let is_its_turn = place.since.elapsed() > TURN.mul_f64(rivals_per_seat);
-        if state.seated.len() < state.limit.get() || is_its_turn {
-            if state.seated.len() <= LEAST_SEATS {
-                state.last_progress = Some(Instant::now());
-            }
-            state.seated.insert(device, Place::new());
+        let (device, mut state) = (xxh3_64(device.as_bytes()), self.current());
+        if state.take_seat(device) {
             return Ok(());
         }
-        let rounds =
-            UPLOADS_PER_RETURN * (state.waiting.len() + 1) as f64 / state.limit.proven() as f64;
-        // A shortage that has just begun may be a burst's, so no wait is much longer than it has lasted.
-        let lasted = state.crowded_since.get_or_insert(Instant::now()).elapsed();
-        let mut wait = ROUND.mul_f64(rounds).min(LONGEST_WAIT).min(ROUND + 2 * lasted);
-        if !std::mem::replace(&mut place.has_appointment, true) {
-            // Those who were refused together must not return together.
-            wait = wait.mul_f64(device as f64 / u64::MAX as f64);
-        }
-        // A tablet adds up to three eighths.
-        place.lapses = Instant::now() + wait * 3 / 2 + SEAT_KEPT;
-        state.waiting.insert(device, place);
         state.last_refusal = Some(Instant::now());
-        Err(wait)
+        Err(state.keep_waiting(device, Lane::Uploads))
+    }
+
+    /// Whether an [`Errand`] needs a seat or an appointment now.
+    pub fn is_packed(&self) -> bool {
+        self.is_packed_in(&self.current())
+    }
+
+    /// Those who were sent away may never return, so their number alone doesn't show that it is.
+    fn is_packed_in(&self, state: &State) -> bool {
+        state.outnumbered_since.is_some_and(|since| since.elapsed() >= OUTNUMBERED_FOR)
+            && state.waiting.len() > state.seated.len()
+            && (state.is_short() || self.handshakes.is_backed_up())
+    }
+
+    /// Lets `device` run an errand, or else gives the time until its appointment.
+    pub fn let_in(&self, device: &str, errand: Errand) -> Result<(), Duration> {
+        let (device, mut state) = (xxh3_64(device.as_bytes()), self.current());
+        if !self.is_packed_in(&state) {
+            return Ok(());
+        }
+        let is_seated = state.seated.contains_key(&device);
+        match errand {
+            Errand::LongDownload { bytes } if is_seated || state.take_seat(device) => {
+                let sending = Duration::from_secs(bytes / LINK_BYTES_PER_SECOND);
+                state.keep_seat(device, sending.min(TURN) + SEAT_KEPT);
+                Ok(())
+            }
+            Errand::LongDownload { .. } => Err(state.keep_waiting(device, Lane::Downloads)),
+            _ if is_seated => Ok(()),
+            Errand::Survey if state.book.lets_in(device, Lane::Uploads) => Ok(()),
+            Errand::Survey => Err(state.keep_waiting(device, Lane::Uploads)),
+            Errand::Poll if state.book.lets_in(device, Lane::Downloads) => Ok(()),
+            Errand::HeldPoll { regions } if state.book.lets_hold(device, regions) => Ok(()),
+            // It may want no seat, and idle devices must not keep a node packed by their number.
+            Errand::Poll | Errand::HeldPoll { .. } => Err(state.book.book(device, Lane::Downloads)),
+        }
+    }
+
+    /// The state, in a round that is not yet due to end.
+    fn current(&self) -> MutexGuard<'_, State> {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if now - *state.round_began.get_or_insert(now) >= ROUND {
+            state.end_round(self.handshakes.is_backed_up());
+        }
+        state
     }
 
     /// Notes the end of an upload of `device` that `began` to be logged then.
@@ -131,14 +171,14 @@ impl Seats {
 
     /// How many devices have a seat, and how many wait for one.
     pub fn counts(&self) -> (usize, usize) {
-        let mut state = self.state.lock();
-        state.end_round_if_due();
+        let state = self.current();
         (state.seated.len(), state.waiting.len())
     }
 
-    /// Whether a device has lately been refused one.
+    /// Whether devices are being turned away, or lately were.
     pub fn are_short(&self) -> bool {
-        self.state.lock().last_refusal.is_some_and(|then| then.elapsed() < SHORTAGE)
+        let state = self.state.lock();
+        state.is_short() || self.is_packed_in(&state)
     }
 
     /// Whether tablets may be what keeps this node late.
@@ -147,8 +187,7 @@ impl Seats {
     }
 
     fn can_be_cut(&self) -> bool {
-        let mut state = self.state.lock();
-        state.end_round_if_due();
+        let state = self.current();
         state.seated.len().min(state.limit.get()) > LEAST_SEATS
     }
 
@@ -187,15 +226,45 @@ impl Seats {
 }
 
 impl State {
-    fn end_round_if_due(&mut self) {
-        let now = Instant::now();
-        if now - *self.round_began.get_or_insert(now) < ROUND {
-            return;
+    fn is_short(&self) -> bool {
+        self.last_refusal.is_some_and(|then| then.elapsed() < SHORTAGE)
+    }
+
+    /// Whether `device` has a seat, which it then keeps for this `time` at least.
+    fn keep_seat(&mut self, device: u64, time: Duration) -> bool {
+        let seat = self.seated.get_mut(&device);
+        seat.map(|seat| seat.lapses = seat.lapses.max(Instant::now() + time)).is_some()
+    }
+
+    /// Seats `device` if there is room, or it has waited its share.
+    fn take_seat(&mut self, device: u64) -> bool {
+        let share = TURN.mul_f64(self.waiting.len() as f64 / self.limit.get() as f64);
+        let is_its_turn = self.waiting.get(&device).is_some_and(|it| it.since.elapsed() > share);
+        if self.seated.len() >= self.limit.get() && !is_its_turn {
+            return false;
         }
+        if self.seated.len() <= LEAST_SEATS {
+            self.last_progress = Some(Instant::now());
+        }
+        self.waiting.remove(&device);
+        self.seated.insert(device, Place::new());
+        true
+    }
+
+    /// Keeps a place for `device` until its appointment, and gives the time until that.
+    fn keep_waiting(&mut self, device: u64, lane: Lane) -> Duration {
+        let wait = self.book.book(device, lane);
+        let place = self.waiting.entry(device).or_insert_with(Place::new);
+        // A tablet adds up to three eighths.
+        place.lapses = place.lapses.max(Instant::now() + wait * 3 / 2 + SEAT_KEPT);
+        wait
+    }
+
+    fn end_round(&mut self, is_in_rush: bool) {
+        let now = Instant::now();
         self.round_began = Some(now);
         self.seated.retain(|_, seat| seat.lapses > now);
         self.waiting.retain(|_, place| place.lapses > now);
-        self.crowded_since.take_if(|_| self.waiting.is_empty());
         self.limit.end_round(self.seated.len(), !self.waiting.is_empty(), self.lateness);
         if let excess @ 1.. = self.seated.len().saturating_sub(self.limit.get()) {
             let mut oldest = Vec::from_iter(self.seated.iter().map(|(&at, it)| (it.since, at)));
@@ -204,5 +273,10 @@ impl State {
                 self.waiting.insert(device, Place::new());
             }
         }
+        // After a deep cut the seats say less of the node's capacity than what it has lately carried.
+        let (seated, proven) = (self.seated.len(), self.limit.proven());
+        let is_outnumbered = seated + self.waiting.len() > 2 * seated.max(proven);
+        self.outnumbered_since = self.outnumbered_since.or(Some(now)).filter(|_| is_outnumbered);
+        self.book.begin_round(proven, self.is_short() || is_in_rush, is_in_rush);
     }
 }

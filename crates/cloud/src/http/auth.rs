@@ -21,7 +21,7 @@ use super::{Answer, refuse};
 use crate::admission::{ConcurrencyLimit, Permit};
 use crate::cluster::PEER_KEY;
 use crate::control::{Control, Device};
-use crate::node::Cloud;
+use crate::node::{Cloud, LEASE};
 
 /// A node that is cut off from the store says so after this long, and its clients try another.
 const STORE_PATIENCE: Duration = Duration::from_secs(4);
@@ -134,6 +134,21 @@ impl Access {
             Box::pin(cloud.check_sightings()).await?;
         }
         Access::check(cloud, tip, need, headers)
+    }
+
+    /// Checks a token against every revocation that has returned, since each waits out the [`LEASE`].
+    /// So a busy node asks the store only twice a second. Other edits may be as late.
+    pub async fn leased(cloud: &Cloud, headers: &HeaderMap) -> Answer<Access> {
+        bearer(headers)?;
+        promptly(cloud, Box::pin(cloud.read_stored_evidence())).await?;
+        let has_doubts = cloud.context.sightings.has_doubts();
+        let tip = cloud.control.checked_within(LEASE).filter(|_| !has_doubts);
+        let tip = tip.map(|tip| cloud.with_pending_revocations(tip));
+        match tip.map(|tip| Access::check(cloud, tip, Need::Token, headers)) {
+            Some(Ok(access)) => Ok(access),
+            // A token that a recent read doesn't know may have been given out since.
+            _ => Access::fresh(cloud, Need::Token, headers).await,
+        }
     }
 
     /// Lets in a request that this node has no reason to refuse, without asking the store. That

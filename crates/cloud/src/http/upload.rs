@@ -190,7 +190,7 @@ impl Uploader {
             if !frames.is_empty() || (envelopes.end.is_some() && logged.is_none()) {
                 turn.wait().await?;
                 let admitted =
-                    seats::admit(&self.cloud, &self.device, &self.parts.headers, &frames);
+                    seats::admit(&self.cloud, &self.device, &self.parts.headers, &frames).await;
                 let admitted = match admitted {
                     Ok(admitted) => admitted,
                     Err(refusal) => break logged.ok_or(refusal),

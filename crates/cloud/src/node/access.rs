@@ -12,7 +12,7 @@ use crate::control::Control;
 
 /// Asking again trusts a read of the control log that began at most this long ago. A revocation
 /// returns only this long after it is logged, so by then no node trusts an earlier read.
-pub(super) const LEASE: Duration = Duration::from_millis(500);
+pub(crate) const LEASE: Duration = Duration::from_millis(500);
 
 impl Cloud {
     /// Refuses an edit of `control` if this task works for a caller that it has revoked.

@@ -39,6 +39,7 @@ mod verify;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub(crate) use access::LEASE;
 pub(crate) use backup::{Reading, back_up, check_expects_no_writes, check_first_run_finished};
 pub(crate) use cache::work_dir;
 use cellsync_admin::CaptureMode;

@@ -24,7 +24,7 @@ use super::intake::{self, Intake};
 use super::jobs::{self, Jobs};
 use super::model::MODEL;
 use super::replies::{self, ReplyRoom};
-use super::{Answer, RegionName, is_query, refuse, relay};
+use super::{Answer, RegionName, is_query, refuse, relay, seats};
 use crate::admission::Budget;
 use crate::node::Cloud;
 
@@ -46,6 +46,11 @@ pub(super) fn all(cloud: &Arc<Cloud>, files: Files) -> Router<Arc<Cloud>> {
         let has_key = path.starts_with("/v1/") || path == "/metrics";
         let route =
             if has_key { serve.with_key(route.route_layer(from_fn(check_body))) } else { route };
+        // An upload is let in chunk by chunk instead.
+        let route = match path.starts_with("/sync/") && !path.ends_with("/upload") {
+            true => route.route_layer(from_fn_with_state(cloud.clone(), seats::door)),
+            false => route,
+        };
         match path.starts_with("/v1/") {
             true => all.route(path, route.route_layer(from_fn_with_state(parameters, check_query))),
             false => all.route(path, route),

@@ -48,7 +48,8 @@ def read(name):
     text = (work / f"{name}.txt").read_text()
     if not (work / f"{name}.json").exists():
         sys.exit(f"the {name} run failed: {text[-250:]}")
-    return json.loads((work / f"{name}.json").read_text()), "the checker: passed" in text
+    results = json.loads((work / f"{name}.json").read_text())["results"]["load"]
+    return results, "the checker: passed" in text
 
 
 def rate(run, start):

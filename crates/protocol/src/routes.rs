@@ -64,6 +64,10 @@ pub const TLS_RECORD_BYTES: usize = 4096;
 /// the settings have changed since, the poll is answered at once.
 pub const SETTINGS_HEADER: &str = "cellsync-settings";
 
+/// The end of that header if the poll follows one that was cut. Its reply then begins at once, and the
+/// node reads the store while it holds it. One that doesn't know the mark answers as for new settings.
+pub const RESUMED_MARK: &str = "+resumed";
+
 /// A header of a [`poll`]: the version that the device is catching up to. No step by packs goes past
 /// it, so a region that keeps growing doesn't put off what the device set out to get.
 pub const GOAL_HEADER: &str = "cellsync-goal";

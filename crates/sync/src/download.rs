@@ -1,10 +1,11 @@
 //! Polling a region, and taking the step that the cloud names.
 
+mod holding;
 mod seeding;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cellsync_protocol::v2::{Doubt, Health, Poll, PollReply, Standing, seal};
@@ -16,10 +17,8 @@ use tokio::time::{Instant, sleep};
 use crate::budget::Budget;
 use crate::decide::{Answer, Decision};
 use crate::failure::{Attempt, Failure};
-use crate::hold::keep_alive;
 use crate::link::{Hold, Purpose, Request};
 use crate::orders::Order;
-use crate::queue::Goal;
 use crate::remote::Remote;
 use crate::syncer::{Activity, Lane};
 use crate::{Contact, Cursor, Error, Region, Regions, Syncer, Tablet};
@@ -83,6 +82,8 @@ pub enum PollKind {
     Held {
         hold: Hold,
         settings: String,
+        /// There is one if it follows a cut. It is set once the cloud holds the poll again.
+        resumed: Option<Arc<OnceLock<()>>>,
     },
     /// Whether the step under way, to this version, is still worth finishing.
     Beside {
@@ -98,57 +99,15 @@ pub struct HeldReply<R> {
     named_ms: u64,
 }
 
+impl<R> HeldReply<R> {
+    /// Whether it tells a device that knows these `settings` anything.
+    pub fn has_news(&self, settings: &str) -> bool {
+        let Answer::Reply(reply) = &self.answer else { return true };
+        reply.next != Next::InStep || reply.settings_tag() != settings
+    }
+}
+
 impl<T: Tablet> Syncer<T> {
-    /// Has the cloud hold a poll until the region changes. It gives nothing if that fails or is
-    /// interrupted: an ordinary poll follows, and reports any trouble.
-    pub(crate) async fn hold_poll(
-        &self,
-        region: &Arc<T::Region>,
-        settings: String,
-    ) -> Option<HeldReply<T::Region>> {
-        let interrupted = self.link.interrupted.notified();
-        let regions = self.tablet.regions();
-        let budget = Budget::default();
-        let (cursor, poll) = self.next_poll(region, &budget).await.ok()?;
-        let (length, sent) = (self.hold_length.lock().get(Instant::now()), Instant::now());
-        let hold = Hold { length, keep_alive: keep_alive(self.followed().len()) };
-        let sent_ms = self.host.clock.unix_ms();
-        let reply = tokio::select! {
-            biased;
-            () = interrupted => return None,
-            () = self.until_outdated(region, &poll) => return None,
-            reply = self.poll(region, &poll, PollKind::Held { hold, settings }, &budget) => reply,
-        };
-        let failed = |failure: &Failure| match failure {
-            // The device's own wait for a zero is no proxy's limit.
-            Failure::Stalled if sent.elapsed() < length.min(routes::KEEP_ALIVE_INTERVAL) => {}
-            _ => self.hold_length.lock().failed(length, sent.elapsed(), Instant::now()),
-        };
-        // The reply may have waited while the tablet slept.
-        let named_ms = sent_ms + sent.elapsed().min(length).as_millis() as u64;
-        Some(HeldReply { regions, cursor, answer: reply.inspect_err(failed).ok()?, named_ms })
-    }
-
-    /// Resolves when a held poll no longer tells the truth about the device, or holds it back.
-    async fn until_outdated(&self, region: &T::Region, poll: &Poll) {
-        let is_drained = || !self.has_uploads(&Goal::default());
-        let (version, was_pending) = (region.version(), poll.health.pending > 0 && !is_drained());
-        loop {
-            let changed = self.changed.notified();
-            let is_damaged = region.version() < version;
-            // Only an ordinary poll clears what another sync has reported.
-            if is_damaged
-                || (was_pending && is_drained())
-                || (poll.health.pending_files.is_some() && !self.tablet.has_unsent_files())
-                || region.needs_settling()
-                || self.has_download_error(region)
-            {
-                return;
-            }
-            changed.await;
-        }
-    }
-
     /// Takes a turn at a region: more of its unfinished step, or else a poll and the step that it names.
     /// If it `is_awaited`, the caller has another region to see to. It waits for none that the caller has `given_up`.
     pub(crate) async fn download(
@@ -173,7 +132,7 @@ impl<T: Tablet> Syncer<T> {
         let (began, mut outcome) = tokio::select! {
             biased;
             ended = async {
-                turn.lane().wait(self.link.ready_for_downloads()).await;
+                turn.lane().wait(&self.link, self.link.ready_for_downloads()).await;
                 (Instant::now(), self.download_in(&mut turn, region, held).await)
             } => ended,
             () = self.seeding_waits.notified() => return Ok(Outcome::default()),
@@ -512,9 +471,12 @@ impl<T: Tablet> Syncer<T> {
         budget: &Budget,
     ) -> Attempt<Answer> {
         let goal = self.goal(region).map(|goal| (routes::GOAL_HEADER, goal.to_string()));
+        let mut flag = None;
         let (hold, headers) = match kind {
             PollKind::Plain => (None, Vec::from_iter(goal)),
-            PollKind::Held { hold, settings } => {
+            PollKind::Held { hold, mut settings, resumed } => {
+                settings.extend(resumed.as_ref().map(|_| routes::RESUMED_MARK));
+                flag = resumed.map(|is_held| (routes::KEEP_ALIVE_HEADER, is_held));
                 (Some(hold), vec![(routes::SETTINGS_HEADER, settings)])
             }
             PollKind::Beside { pending } => {
@@ -524,6 +486,8 @@ impl<T: Tablet> Syncer<T> {
         };
         let request = Request {
             headers,
+            is_resumed: flag.is_some(),
+            flag,
             ..Request::post(Purpose::Poll { hold }, routes::poll(region.name()), seal(poll), budget)
         };
         let answer = self.link.ask(request, |bytes| Answer::read(bytes, poll.nonce)).await;

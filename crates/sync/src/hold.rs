@@ -21,6 +21,9 @@ const SAME_LIMIT: Duration = Duration::from_millis(1500);
 const RETRY_LONGEST: Duration = Duration::from_secs(3600);
 /// How many changes in a row are followed with no pause.
 const BURST: u32 = 30;
+/// A poll that brings no change this soon was not held. After so many in a row, the cloud holds none.
+const UNHELD_WITHIN: Duration = Duration::from_secs(3);
+const MOST_UNHELD: u32 = 3;
 
 /// The time between a held poll's zeros. Each of the device's `regions` has a poll of its own, and up
 /// to four of those together stay within 2 MB a day.
@@ -64,6 +67,7 @@ impl HoldLength {
 pub struct PollRate {
     /// When the bucket will be full again.
     full_at: Option<Instant>,
+    unheld: u32,
 }
 
 impl PollRate {
@@ -72,6 +76,15 @@ impl PollRate {
         let full_at = self.full_at.map_or(now, |then| then.max(now)) + interval;
         self.full_at = Some(full_at);
         (full_at - now).saturating_sub(BURST * interval)
+    }
+
+    /// Notes a held poll that was answered `after` so long. A node that is short of files holds none,
+    /// and a burst of polls would keep it so. Then the bucket is emptied.
+    pub fn note_answer(&mut self, after: Duration, has_news: bool, interval: Duration) {
+        self.unheld = if has_news || after >= UNHELD_WITHIN { 0 } else { self.unheld + 1 };
+        if self.unheld >= MOST_UNHELD {
+            self.full_at = Some(Instant::now() - after + BURST * interval);
+        }
     }
 }
 

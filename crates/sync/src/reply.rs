@@ -78,6 +78,11 @@ impl Reply {
         Ok(Reply::new(reply, patience, None))
     }
 
+    /// Makes it the reply to a held poll.
+    pub fn hold(&mut self, held: Held) {
+        self.held = Some(held);
+    }
+
     /// Lets its body take as long as it likes. The caller then keeps watch.
     pub fn into_body(self) -> Body {
         self.body

@@ -104,6 +104,7 @@ impl<T: Tablet> Syncer<T> {
             biased;
             () = options.cancel.cancelled() => Err(Error::Cancelled),
             outcome = session.run() => outcome,
+            never = self.link.ask_early() => match never {},
             () = session.watch() => Err(Error::Budget),
             () = sleep(options.timeout.unwrap_or(Duration::MAX)) => Err(self.time_out()),
         };

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::{join, select_all};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::backoff::{Backoff, SharedBackoffs, jitter};
 use crate::batch::{Destination, WriteSet};
@@ -150,11 +150,8 @@ pub(crate) struct Lane<W> {
 
 impl<W> Lane<W> {
     /// Waits for as long as the cloud has asked, and at least for `url_rest`.
-    pub async fn wait(&mut self, url_rest: Duration) {
-        let end = self.end_of_rest(url_rest);
-        if end > Instant::now() {
-            sleep_until(end).await;
-        }
+    pub async fn wait(&mut self, link: &Link, url_rest: Duration) {
+        link.rest_until(self.end_of_rest(url_rest)).await;
     }
 
     pub fn end_of_rest(&self, url_rest: Duration) -> Instant {
@@ -292,13 +289,17 @@ impl<T: Tablet> Syncer<T> {
     async fn keep_in_step(&self, region: &Arc<T::Region>, is_current: &(impl Fn() -> bool + Sync)) {
         let (mut backoff, mut rate) = (Backoff::default(), PollRate::default());
         // While the region is in step, the tag of the settings that the cloud last gave.
-        let mut settings = None;
+        let mut settings = None::<String>;
         let mut shared_backoff = None;
         while is_current() && self.is_followed(region) {
             let mut held = None;
             if let Some(settings) = settings {
                 sleep(rate.take(self.poll_interval, Instant::now())).await;
-                held = self.hold_poll(region, settings).await;
+                let sent = Instant::now();
+                held = self.hold_poll(region, settings.clone(), is_current).await;
+                if let Some(held) = &held {
+                    rate.note_answer(sent.elapsed(), held.has_news(&settings), self.poll_interval);
+                }
             }
             let (received, version) = (self.traffic().received, region.version());
             let outcome = self.download(region, held, &Budget::default(), false, &[]).await;

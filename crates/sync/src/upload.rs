@@ -188,7 +188,8 @@ impl<T: Tablet> Syncer<T> {
             if !self.has_uploads(goal) {
                 return None;
             }
-            lane.work.appointment.take_if(|at| *at <= Instant::now());
+            let is_waived = self.link.take_waiver();
+            lane.work.appointment.take_if(|at| is_waived || *at <= Instant::now());
             let appointment = lane.work.appointment;
             let Some(at) = appointment.filter(|_| self.needs_seat(&lane.work, goal, budget)) else {
                 self.rest_unless_for_a_seat(&mut lane).await;
@@ -210,9 +211,9 @@ impl<T: Tablet> Syncer<T> {
 
     pub(crate) async fn rest_unless_for_a_seat(&self, lane: &mut Lane<Uploads>) {
         match (lane.work.appointment, lane.work.seatless_rest) {
-            (None, _) => lane.wait(self.link.ready_for_uploads()).await,
-            (Some(appointment), Some(end)) if end < appointment => sleep_until(end).await,
-            (Some(_), Some(_)) => lane.wait(self.link.ready_for_uploads()).await,
+            (None, _) => lane.wait(&self.link, self.link.ready_for_uploads()).await,
+            (Some(appointment), Some(end)) if end < appointment => self.link.rest_until(end).await,
+            (Some(_), Some(_)) => lane.wait(&self.link, self.link.ready_for_uploads()).await,
             (Some(_), None) => {}
         }
     }

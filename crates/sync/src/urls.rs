@@ -189,6 +189,10 @@ impl Urls {
         self.all.iter_mut().for_each(|known| known.not_before = known.not_before.max(end));
     }
 
+    pub fn end_rests(&mut self) {
+        self.all.iter_mut().for_each(|known| known.not_before = None);
+    }
+
     /// Goes to the next URL that isn't resting. If all are, it goes to the one whose rest ends first,
     /// and says how long that takes.
     pub fn skip_resting(&mut self) -> Duration {

@@ -2,6 +2,9 @@
 //!
 //! Past a limit, those go that have been idle for longest: no caller has a request on them. So
 //! strangers can neither keep tablets out, nor take the files that the node needs for its store.
+//!
+//! A tablet holds a poll for each of its regions, and can do without. So polls are held only while a
+//! quarter of the files are not in use, and give theirs up once no connection is idle.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -46,6 +49,7 @@ impl Connections {
     /// Counts a new connection, once there is room for it in a process that may open `files`.
     pub async fn admit(&self, files: usize) -> Arc<Connection> {
         let most_open = files - (files / 4).min(MOST_KEPT_FILES);
+        self.totals.hold_polls_up_to(most_open - most_open / 4);
         let mut warning = Some(Instant::now() + 2 * GRACE);
         while !self.make_room(most_open) {
             if warning.take_if(|due| *due <= Instant::now()).is_some() {
@@ -82,6 +86,12 @@ impl Connections {
             let oldest = idle.iter().take(excess).filter(|(since, _)| since.elapsed() >= GRACE);
             oldest.for_each(|(_, connection)| connection.close());
         }
+        if let lacking @ 1.. = excess.saturating_sub(idle.len()) {
+            let open = state.all.iter().filter_map(Weak::upgrade);
+            let mut held = Vec::from_iter(open.filter_map(|open| Some((open.held_since()?, open))));
+            held.sort_by_key(|&(since, _)| since);
+            held.iter().take(lacking).for_each(|(_, connection)| connection.close());
+        }
         has_room
     }
 }
@@ -117,6 +127,32 @@ mod tests {
             assert!(strangers.iter().map(|open| open.strong_count() > 0).is_sorted());
             assert!(!peer.is_closed() && !tablet.is_closed());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn held_polls_leave_files_free_and_give_theirs_to_other_requests() {
+        let (connections, requests) = (Connections::default(), ConcurrencyLimit::default());
+        let begin = async |is_poll: bool| {
+            let admitted = timeout(2 * GRACE, connections.admit(100)).await;
+            let connection = admitted.expect("the node takes no more");
+            let (exchange, weak) = (Exchange::begin(connection.clone()), serve(connection.clone()));
+            let stays = !is_poll || connection.try_to_hold();
+            exchange.claim(Arc::new(requests.enter("t", usize::MAX).unwrap()), None);
+            if stays {
+                tokio::spawn(async move { exchange.connection().closed().await });
+            }
+            stays.then_some(weak)
+        };
+        let (mut held, mut uploads) = (Vec::new(), Vec::new());
+        for _ in 0..200 {
+            held.extend(begin(true).await);
+        }
+        assert_eq!(held.len(), 57);
+        assert!(held.iter().all(|poll| poll.strong_count() > 0));
+        for _ in 0..70 {
+            uploads.extend(begin(false).await);
+        }
+        assert!(uploads.iter().all(|upload| upload.strong_count() > 0));
     }
 
     #[tokio::test(start_paused = true)]

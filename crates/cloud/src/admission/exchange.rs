@@ -28,11 +28,18 @@ const CROWD_OF_UNCLAIMED: usize = 4096;
 pub(super) struct Totals {
     open: AtomicUsize,
     unclaimed: AtomicUsize,
+    /// Those that have a caller's request, and how many may before polls are no longer held.
+    in_use: AtomicUsize,
+    most_to_hold: AtomicUsize,
 }
 
 impl Totals {
     pub fn open(&self) -> usize {
         self.open.load(SeqCst)
+    }
+
+    pub fn hold_polls_up_to(&self, in_use: usize) {
+        self.most_to_hold.store(in_use, SeqCst);
     }
 }
 
@@ -45,6 +52,8 @@ pub(crate) struct Connection {
     claimed: AtomicUsize,
     /// When it was opened, or a caller's request on it last ended.
     last_used: Mutex<Instant>,
+    /// Whether its last request to begin is a held poll.
+    is_held: AtomicBool,
     is_peer: AtomicBool,
     is_serial: AtomicBool,
     is_closed: AtomicBool,
@@ -61,6 +70,7 @@ impl Connection {
             unclaimed: Default::default(),
             claimed: Default::default(),
             last_used: Mutex::new(Instant::now()),
+            is_held: Default::default(),
             is_peer: Default::default(),
             is_serial: Default::default(),
             is_closed: Default::default(),
@@ -125,6 +135,21 @@ impl Connection {
         is_idle.then(|| *self.last_used.lock())
     }
 
+    /// Takes note of a poll that asks to be held, unless there are too few files to spare it one.
+    pub fn try_to_hold(&self) -> bool {
+        let Totals { in_use, most_to_hold, .. } = &*self.totals;
+        let is_shared = self.claimed.load(SeqCst) > 0 || self.is_peer.load(SeqCst);
+        let has_room = in_use.load(SeqCst) < most_to_hold.load(SeqCst);
+        self.is_held.store(has_room && !is_shared, SeqCst);
+        has_room || is_shared
+    }
+
+    /// Since when it has had nothing but a held poll.
+    pub(super) fn held_since(&self) -> Option<Instant> {
+        let is_held = self.is_held.load(SeqCst) && self.claimed.load(SeqCst) == 1;
+        is_held.then(|| *self.last_used.lock())
+    }
+
     fn add_unclaimed(&self) {
         self.totals.unclaimed.fetch_add(1, SeqCst);
         self.unclaimed.fetch_add(1, SeqCst);
@@ -169,6 +194,7 @@ pub(crate) struct Unfinished {
 impl Exchange {
     pub fn begin(connection: Arc<Connection>) -> Exchange {
         connection.add_unclaimed();
+        connection.is_held.store(false, SeqCst);
         _ = connection.unbegun.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
         connection.changed.wake();
         let (claim, ended) = Default::default();
@@ -183,7 +209,9 @@ impl Exchange {
     /// that is revoked.
     pub fn claim(&self, permit: Arc<Permit>, reader: Option<Caller>) {
         let connection = self.0.connection.clone();
-        connection.claimed.fetch_add(1, SeqCst);
+        if connection.claimed.fetch_add(1, SeqCst) == 0 {
+            connection.totals.in_use.fetch_add(1, SeqCst);
+        }
         if self.0.claim.lock().replace(Claim { connection, _permit: permit, reader }).is_none() {
             self.0.connection.remove_unclaimed();
         }
@@ -216,7 +244,9 @@ impl Unfinished {
 impl Drop for Claim {
     fn drop(&mut self) {
         *self.connection.last_used.lock() = Instant::now();
-        self.connection.claimed.fetch_sub(1, SeqCst);
+        if self.connection.claimed.fetch_sub(1, SeqCst) == 1 {
+            self.connection.totals.in_use.fetch_sub(1, SeqCst);
+        }
     }
 }
 

@@ -89,8 +89,12 @@ pub(crate) enum Errand {
     /// Or a download.
     Poll,
     /// By a device that has so many regions.
-    HeldPoll { regions: usize },
-    LongDownload { bytes: u64 },
+    HeldPoll {
+        regions: usize,
+    },
+    LongDownload {
+        bytes: u64,
+    },
 }
 
 impl Seats {

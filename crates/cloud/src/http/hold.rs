@@ -4,6 +4,7 @@
 //! fresh as any other: the token is checked, and the log is read, only once the wait is over.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
@@ -14,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use cellsync_protocol::Token;
 use cellsync_protocol::routes::{
-    self, KEEP_ALIVE_HEADER, KEEP_ALIVE_INTERVAL, SHORTEST_KEEP_ALIVE,
+    self, KEEP_ALIVE_HEADER, KEEP_ALIVE_INTERVAL, RESUMED_MARK, SHORTEST_KEEP_ALIVE,
 };
 use cellsync_protocol::v2::HistoryId;
 use cellsync_region::{Headline, RegionState};
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 use super::auth::{Access, Need};
 use super::defer::UNBUFFERED;
 use super::relay::MAX_SYNC_BYTES;
+use super::resumed::{Rereads, is_resumed};
 use super::sync::{Answered, Freshness, answer, reply};
 use super::{Answer, RegionName, Shared, apart};
 use crate::cluster::PEER_KEY;
@@ -34,6 +36,9 @@ use crate::node::Cloud;
 /// How many of one device's polls a node holds at once: one for each of its regions, and those that
 /// it lost to a cut.
 pub(super) const MAX_HELD_POLLS: usize = 64;
+
+/// A resumed poll's first zero comes this soon. A refusal is mostly sooner, and so keeps its status.
+const RESUMED_ZERO: Duration = Duration::from_millis(300);
 
 /// For how long a poll asks to be held.
 pub(super) fn asked_hold(headers: &HeaderMap) -> Option<Duration> {
@@ -49,7 +54,7 @@ fn seconds_in(headers: &HeaderMap, name: &str) -> Option<Duration> {
 
 /// Lets a poll go on once memory no longer says that its device is in step, or its hold is over.
 pub(super) async fn hold(
-    State(cloud): Shared,
+    State((cloud, rereads)): State<(Arc<Cloud>, Rereads)>,
     RegionName(region): RegionName,
     request: Request,
     next: Next,
@@ -61,7 +66,16 @@ pub(super) async fn hold(
     if let Some(idle) = Box::pin(Idle::check(&cloud, &region, &parts.headers, &body)).await
         && let Some(_held) = cloud.held_polls.enter(&idle.token.device, MAX_HELD_POLLS)
     {
-        cloud.wait_for_news(&region, hold, |state, control| idle.is_over(state, control)).await;
+        let has_fault = async {
+            is_resumed(&parts.headers)
+                && !Box::pin(rereads.find_no_fault(&cloud, &region, &parts.headers)).await
+        };
+        let is_news = |state: &_, control: &_| idle.is_over(state, control);
+        tokio::select! {
+            biased;
+            () = cloud.wait_for_news(&region, hold, is_news) => {}
+            true = has_fault => {}
+        }
     }
     Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
@@ -77,18 +91,17 @@ struct Idle {
 
 impl Idle {
     /// There is none unless, as far as this node has seen, the poll's answer would tell nothing new.
-    async fn check(
-        cloud: &std::sync::Arc<Cloud>,
-        region: &str,
-        headers: &HeaderMap,
-        body: &[u8],
-    ) -> Option<Idle> {
-        let access = Access::likely(cloud, Need::Token, headers).await.ok()?;
+    async fn check(cloud: &Arc<Cloud>, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
+        let access = match is_resumed(headers) {
+            true => Access::leased(cloud, headers).await.ok()?,
+            false => Access::likely(cloud, Need::Token, headers).await.ok()?,
+        };
         let token = bearer(headers).ok()?.parse().ok()?;
         let Answered { is_in_step, settings_tag, head, .. } =
             answer(cloud, &access, region, headers, body, Freshness::Seen).await.ok()?;
-        let knows_settings =
-            headers.get(routes::SETTINGS_HEADER).is_none_or(|tag| *tag == settings_tag);
+        let knows_settings = headers.get(routes::SETTINGS_HEADER).is_none_or(|tag| {
+            tag.to_str().is_ok_and(|tag| tag.trim_end_matches(RESUMED_MARK) == settings_tag)
+        });
         let (enrolment, history) = (access.enrolment().clone(), history_id(access.control()));
         (is_in_step && knows_settings).then_some(Idle {
             token,
@@ -120,8 +133,9 @@ pub(super) async fn keep_alive(State(cloud): Shared, request: Request, next: Nex
     }
     let asked = seconds_in(request.headers(), KEEP_ALIVE_HEADER).unwrap_or(KEEP_ALIVE_INTERVAL);
     let interval = asked.clamp(SHORTEST_KEEP_ALIVE, KEEP_ALIVE_INTERVAL);
+    let first = if is_resumed(request.headers()) { RESUMED_ZERO } else { interval };
     let mut answering = Box::pin(next.run(request));
-    if let Ok(response) = timeout(interval, &mut answering).await {
+    if let Ok(response) = timeout(first, &mut answering).await {
         return response;
     }
     let zero = || Bytes::from_static(&[0]);

@@ -23,6 +23,7 @@ mod page;
 mod regions;
 mod relay;
 mod replies;
+mod resumed;
 mod routes;
 mod search;
 mod seats;

@@ -12,6 +12,7 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use cellsync_protocol::routes::HOLD_HEADER;
 use cellsync_region::open_frame;
 use cellsync_server::ApiError;
 use tokio::time::Instant;
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use super::auth::Access;
 use super::hold::asked_hold;
 use super::{Answer, Shared, refuse};
-use crate::admission::Errand;
+use crate::admission::{Errand, Exchange};
 use crate::cluster::PEER_KEY;
 use crate::node::Cloud;
 
@@ -37,7 +38,13 @@ pub(super) struct Admitted<'a> {
 }
 
 /// The first step of a device's request, unless that is an upload.
-pub(super) async fn door(State(cloud): Shared, request: Request, next: Next) -> Response {
+pub(super) async fn door(State(cloud): Shared, mut request: Request, next: Next) -> Response {
+    let is_poll = request.uri().path().ends_with("/poll");
+    let asks_hold = is_poll && asked_hold(request.headers()).is_some();
+    let exchange = request.extensions().get::<Exchange>().filter(|_| asks_hold);
+    if exchange.is_some_and(|exchange| !exchange.connection().try_to_hold()) {
+        request.headers_mut().remove(HOLD_HEADER);
+    }
     // What another node relays was let in there.
     if !cloud.seats.is_packed() || request.headers().contains_key(PEER_KEY) {
         return next.run(request).await;
@@ -45,10 +52,9 @@ pub(super) async fn door(State(cloud): Shared, request: Request, next: Next) -> 
     let Ok(access) = Box::pin(Access::leased(&cloud, request.headers())).await else {
         return next.run(request).await;
     };
-    let is_poll = request.uri().path().ends_with("/poll");
-    let errand = match asked_hold(request.headers()).filter(|_| is_poll) {
-        Some(_) => Errand::HeldPoll { regions: access.enrolment().regions.len() },
-        None => Errand::Poll,
+    let errand = match asks_hold {
+        true => Errand::HeldPoll { regions: access.enrolment().regions.len() },
+        false => Errand::Poll,
     };
     // A held poll must not keep a state of the control log alive.
     let device = { access }.device;

@@ -92,7 +92,7 @@ impl Default for Tuning {
             recent_streams: 8,
             streams_per_token: 1 << 20,
             recent_requests: 1024,
-            pace: Duration::from_millis(20),
+            pace: Duration::from_millis(40),
             commit_bytes: 64 << 20,
             stripe_bytes: 4 << 20,
             upload_chunk_bytes: 1 << 20,

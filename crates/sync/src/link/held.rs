@@ -27,20 +27,37 @@ pub struct Hold {
 }
 
 impl Link {
+    /// Whether a hold of this `length` may follow a cut. Only its first zero shows that it is held.
+    pub fn may_resume(&self, length: Duration) -> bool {
+        length > KEEP_ALIVE_INTERVAL && self.missed_zeros.load(Relaxed) == 0
+    }
+
+    /// How long a held poll may go with no byte, if its node `has_zeros` for it or not.
+    pub(super) fn longest_silence(
+        &self,
+        hold: Hold,
+        has_zeros: bool,
+        patience: Duration,
+    ) -> Duration {
+        match self.is_cloud_busy() {
+            _ if !has_zeros || hold.length <= KEEP_ALIVE_INTERVAL => {
+                hold.length.min(KEEP_ALIVE_INTERVAL) + patience
+            }
+            true => hold.keep_alive + patience,
+            false => hold.keep_alive + LATE_ZERO,
+        }
+    }
+
     /// Sends a held poll, and waits for its reply to begin.
     pub(super) async fn send_held(
         &self,
         url: &str,
         request: &Request,
-        Hold { length, keep_alive }: Hold,
+        hold @ Hold { length, keep_alive }: Hold,
         patience: Duration,
     ) -> Attempt<Reply> {
-        let (sent, at_most) = (Instant::now(), length.min(KEEP_ALIVE_INTERVAL) + patience);
-        let silence = |has_zeros: bool| match self.is_cloud_busy() {
-            _ if !has_zeros || length <= KEEP_ALIVE_INTERVAL => at_most,
-            true => keep_alive + patience,
-            false => keep_alive + LATE_ZERO,
-        };
+        let sent = Instant::now();
+        let silence = |has_zeros| self.longest_silence(hold, has_zeros, patience);
         let misses = self.missed_zeros.load(Relaxed);
         let expects_zeros = misses < MOST_MISSES;
         let reply = timeout(silence(expects_zeros), self.send(url, request)).await;

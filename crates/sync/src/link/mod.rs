@@ -1,5 +1,6 @@
 //! Requests to the cloud: where they go, when they are sent again, and when they have failed.
 
+mod appointments;
 mod cold;
 mod failover;
 mod held;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use appointments::Appointments;
 use bytes::Bytes;
 use cellsync_protocol::{Token, WireError, routes};
 pub use held::Hold;
@@ -26,7 +28,7 @@ use tokio::time::{Instant, timeout};
 use crate::budget::{Budget, MESSAGE_BYTES, Share};
 use crate::failure::{Attempt, Failure};
 use crate::probe::{Allowance, Prober};
-use crate::reply::{MessageBytes, Reply};
+use crate::reply::{Held, MessageBytes, Reply};
 use crate::urls::{Fault, Urls, Visit};
 use crate::{Body, Traffic, Transport};
 
@@ -74,6 +76,7 @@ pub struct Link {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     polls: Mutex<Polls>,
+    appointments: Appointments,
     /// Wakes whoever watches those counts.
     pub moved: Notify,
     /// Ends the held polls. Whatever has failed another request may have failed them in silence.
@@ -139,6 +142,8 @@ pub struct Request {
     pub nonce: Option<String>,
     /// Any more headers.
     pub headers: Vec<(&'static str, String)>,
+    /// Whether it is a held poll that follows a cut, whose reply begins at once.
+    pub is_resumed: bool,
     /// A header to look for in the reply, and what is set if it is there.
     pub flag: Option<(&'static str, Arc<OnceLock<()>>)>,
 }
@@ -194,6 +199,7 @@ impl Link {
             sent_bytes: 0.into(),
             received_bytes: 0.into(),
             polls: Mutex::default(),
+            appointments: Appointments::default(),
             moved: Notify::new(),
             interrupted: Notify::new(),
         }
@@ -296,6 +302,9 @@ impl Link {
         hint: Option<String>,
         failure: Option<&Failure>,
     ) {
+        if failure.is_some_and(Failure::is_appointment) {
+            self.appointments.note();
+        }
         let mut urls = self.urls(purpose);
         let are_all_busy = self.prober.was_busy_within(SAME_REPLY);
         match failure.and_then(Failure::retry_after) {
@@ -347,8 +356,10 @@ impl Link {
     ) -> Attempt<()> {
         let patience = self.patience();
         let reply = match request.purpose.hold() {
-            Some(hold) => Ok(self.send_held(&visit.url, request, hold, patience).await),
-            None => {
+            Some(hold) if !request.is_resumed => {
+                Ok(self.send_held(&visit.url, request, hold, patience).await)
+            }
+            _ => {
                 let deadline = patience + STALL_FACTOR * request.purpose.sending_time();
                 let wait = Wait::begin(self, request.purpose, visit);
                 let reply =
@@ -358,6 +369,10 @@ impl Link {
             }
         };
         let mut reply = reply.map_err(|_| Failure::Stalled)??;
+        if let Some(hold) = request.purpose.hold().filter(|_| request.is_resumed) {
+            let silence = self.longest_silence(hold, true, patience);
+            reply.hold(Held { until: Instant::now() + hold.length, silence });
+        }
         *hint = request.purpose.hint(&reply).map(str::to_owned);
         reply.check(request.nonce.as_deref()).await?;
         if let Some((_, flag)) = request.flag.as_ref().filter(|it| reply.header(it.0).is_some()) {

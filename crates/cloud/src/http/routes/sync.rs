@@ -10,7 +10,7 @@ pub(super) fn table(serve: &RouteBuilder) -> Table {
     let cloud = || serve.0.clone();
     let poll = serve
         .here(Need::Token, post(sync::poll))
-        .route_layer(from_fn_with_state(cloud(), hold::hold))
+        .route_layer(from_fn_with_state((cloud(), Default::default()), hold::hold))
         .route_layer(from_fn_with_state((cloud(), Need::Token), relay::relay))
         .route_layer(from_fn_with_state(cloud(), sync::require_history))
         .route_layer(from_fn_with_state(cloud(), too_old::refuse_poll))

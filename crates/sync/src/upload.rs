@@ -4,7 +4,7 @@
 //! a request that is lost, late or repeated does no harm.
 //!
 //! A busy cloud takes adds only from the devices that it has given a *seat*, and tells the others when
-//! to return. Surveys and deletes don't wait for that.
+//! to return. Surveys and deletes wait only if they are given an appointment of their own.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

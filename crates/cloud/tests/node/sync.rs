@@ -1,7 +1,7 @@
 //! Polls, downloads, and what the status makes of them.
 
 mod defer;
-mod hold;
+pub mod hold;
 mod steady;
 mod store_calls;
 mod streams;

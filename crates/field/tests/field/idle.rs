@@ -1,12 +1,13 @@
 //! A tablet that is online with nothing to do. The times here are virtual.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::link::{Delivery, reply};
+use crate::link::{Delivery, Stretches, no_seat, reply};
 use crate::site::*;
 
 /// A tablet of these regions that has been syncing by itself for a minute.
@@ -210,4 +211,71 @@ async fn holds_fit_a_proxy_that_buffers_replies_and_soon_gives_up() {
         assert_eq!(tablet.engine.status().last_error, None);
         assert!(slowest_delete(&site, &tablet).await < 2 * SECOND, "{limit}");
     }
+}
+
+/// Counts the polls that don't ask to be held, from now on.
+fn count_ordinary_polls(tablet: &Tablet) -> Arc<AtomicU64> {
+    let polls = Arc::<AtomicU64>::default();
+    let counted = polls.clone();
+    tablet.link.intercept(move |request| {
+        let is_ordinary = request.uri().path().ends_with("/poll")
+            && !request.headers().contains_key("cellsync-hold");
+        counted.fetch_add(is_ordinary.into(), Relaxed);
+        Delivery::Passes
+    });
+    polls
+}
+
+fn cut_every(length: Duration, tablet: &Tablet) {
+    let stretches = Stretches { since: Instant::now(), length, handshake: SECOND / 2 };
+    *tablet.link.stretches.lock() = Some(stretches);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_is_resumed_after_each_cut_and_deletes_are_no_later_for_it() {
+    let site = Site::new("hold").await;
+    let tablet = online(&site, &["r"], |tablet| cut_every(101 * SECOND, tablet)).await;
+    let polls = count_ordinary_polls(&tablet);
+    assert!(slowest_delete(&site, &tablet).await < 3 * SECOND);
+    assert!(polls.load(Relaxed) <= 3, "{polls:?} in an hour");
+    assert_eq!(tablet.engine.status().last_error, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_is_resumed_at_a_lost_node_or_on_a_dead_link_soon_says_so() {
+    for delivery in [|| Delivery::Ignored, || Delivery::RequestCut(0)] {
+        let site = Site::new("hold").await;
+        let tablet = online(&site, &["r"], |tablet| cut_every(61 * SECOND, tablet)).await;
+        tablet.link.intercept(move |_| delivery());
+        sleep(25 * SECOND).await;
+        assert!(tablet.engine.status().last_error.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloud_that_holds_no_poll_gets_no_burst_of_them() {
+    let site = Site::new("hold").await;
+    let answer_at_once = |tablet: &Tablet| {
+        tablet.link.intercept(|request| {
+            request.headers_mut().remove("cellsync-hold");
+            Delivery::Passes
+        })
+    };
+    let tablet = online(&site, &["r"], answer_at_once).await;
+    assert!(tablet.link.requests.lock().len() < 20);
+    assert!(slowest_delete(&site, &tablet).await < 6 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sync_asks_once_before_its_appointment() {
+    let site = Site::new("hold").await;
+    let tablet = online(&site, &["r"], |_| {}).await;
+    tablet.link.intercept(|_| no_seat());
+    tablet.add([100]);
+    tablet.try_sync(5 * SECOND).await.unwrap_err();
+    let before = tablet.link.requests.lock().len();
+    tablet.try_sync(40 * SECOND).await.unwrap_err();
+    assert_eq!(tablet.link.requests.lock().len() - before, 2, "one for each lane");
+    tablet.link.heal();
+    tablet.try_sync(5 * SECOND).await.unwrap();
 }

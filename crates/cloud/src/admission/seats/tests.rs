@@ -320,3 +320,53 @@ async fn nine_tenths_of_the_capacity_is_confirmed_a_minute_after_five_times_it_b
 async fn nine_tenths_of_the_capacity_is_confirmed_after_a_minute_of_costly_arrivals() {
     assert!(share_after_a_minute_of_overload(9.0).await >= 0.9, "it confirms too little");
 }
+
+/// A node with so many times the tablets that it has room for, two minutes after they came.
+async fn crowded_node(times: f64) -> Model {
+    let mut node = Model::new(Bottleneck::Processors, 500);
+    node.add((500.0 * times) as usize);
+    node.run(120).await;
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_is_never_packed_below_twice_its_capacity() {
+    for bottleneck in BOTTLENECKS {
+        let mut node = Model::new(bottleneck, 1000);
+        node.add(1700);
+        for _ in 0..300 {
+            node.run(1).await;
+            assert!(!node.seats.is_packed());
+        }
+        assert!(node.refusals > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tablets_return_no_more_often_for_being_more_and_wait_for_at_most_two_hundred_seconds() {
+    let mut refusals = Vec::new();
+    for times in [4.0, 10.0] {
+        let mut node = crowded_node(times).await;
+        let before = node.refusals;
+        assert!(node.run(300).await >= 450.0);
+        refusals.push(node.refusals - before);
+        let waits = (0..9000).filter_map(|n| node.seats.ask(&format!("late{n}")).err());
+        assert!(waits.max().unwrap() <= book::LONGEST_WAIT);
+    }
+    assert!(refusals[1] < refusals[0] * 5 / 4, "{refusals:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visit_lasts_until_every_region_has_caught_up_and_a_long_download_needs_a_seat() {
+    let node = crowded_node(5.0).await;
+    while node.seats.ask(&format!("late{}", node.seats.counts().0)).is_ok() {}
+    let (seats, held) = (&node.seats, Errand::HeldPoll { regions: 2 });
+    let long = Errand::LongDownload { bytes: 2_600_000 };
+    let errands = [Errand::Poll, held, Errand::Poll, held];
+    let outcomes = errands.map(|errand| seats.let_in("visitor", errand).is_ok());
+    assert_eq!(outcomes, [true, true, true, false]);
+    assert!(seats.let_in("visitor", long).is_err());
+
+    let seated = node.tablets.iter().rfind(|it| seats.renew(&it.name)).unwrap();
+    assert!([held, long, Errand::Survey].iter().all(|&it| seats.let_in(&seated.name, it).is_ok()));
+}

@@ -8,10 +8,14 @@ use bytes::Bytes;
 use cellsync_cloud::Tuning;
 use cellsync_protocol::routes::UPLOAD_TO_HEADER;
 use cellsync_protocol::v2::Poll;
+use cellsync_protocol::{Route, WipeOrder, open};
 use futures::future::join_all;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::rig::*;
+use crate::sync::hold::Idle;
+use crate::sync::step;
 
 const CROWD: usize = 150;
 /// How long 500 bytes take on a link that carries under half of the crowd.
@@ -25,8 +29,12 @@ async fn capture(tablet: &Tablet, node: &Member, seq: u64) -> Response<Bytes> {
 /// Runs `watch` while a crowd uploads 1 KB a second each to `node`, and keeps its appointments.
 /// It gives how many captures of each tablet were confirmed.
 async fn beside_a_crowd(node: &Member, watch: impl Future<Output = ()>) -> Vec<u64> {
+    beside_so_many(CROWD, node, watch).await
+}
+
+async fn beside_so_many(count: usize, node: &Member, watch: impl Future<Output = ()>) -> Vec<u64> {
     let mut crowd = Vec::new();
-    for n in 0..CROWD {
+    for n in 0..count {
         crowd.push((Tablet::enroll(node, &format!("t{n}"), "north").await, Cell::new(0)));
     }
     node.hold("north").await;
@@ -76,19 +84,113 @@ async fn new_drains_wait_while_uploads_fill_a_lone_nodes_link() {
     beside_a_crowd(&node, watch).await;
 }
 
+async fn surveys_and_deletes(tablet: &Tablet, node: &Member) {
+    tablet.upload(node, &[1], &[]).await;
+    let deletes = Tablet::frame((2, 1), None, &vec![delete("gone"); 60]);
+    assert_eq!(tablet.upload(node, &[2], &[deletes]).await.marks, [60]);
+}
+
+fn appointment(answer: &Response<Bytes>) -> u64 {
+    assert_eq!(answer.status(), 429);
+    answer.headers()["retry-after"].to_str().unwrap().parse().unwrap()
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_tablet_with_no_seat_still_polls_surveys_and_deletes() {
+async fn below_twice_the_capacity_a_tablet_with_no_seat_still_polls_surveys_and_deletes() {
     let node = Cluster::lone().await;
-    let late = latecomers(&node).await;
+    node.upsert("north", &["a"]).await;
+    let (late, mut idle) = (latecomers(&node).await, Idle::new(&node, "idle").await);
     let watch = async {
         wait(40).await;
-        let tablet = one_refused(&late, &node).await;
+        let tablet = one_refused(&late[..10], &node).await;
         tablet.poll(&node, &Poll::default()).await.unwrap();
-        tablet.upload(&node, &[1], &[]).await;
-        let deletes = Tablet::frame((2, 1), None, &vec![delete("gone"); 60]);
-        assert_eq!(tablet.upload(&node, &[2], &[deletes]).await.marks, [60]);
+        surveys_and_deletes(tablet, &node).await;
+        for number in 0..12 {
+            let held = idle.hold(&node, 40);
+            wait(5).await;
+            assert!(!held.is_finished() && node.metric("cellsync_waiting_devices").await > 0.0);
+            node.upsert("north", &[&number.to_string()]).await;
+            assert_eq!(held.await.unwrap().status(), 200);
+            step(&idle.tablet, &node, &mut idle.poll).await;
+        }
     };
-    beside_a_crowd(&node, watch).await;
+    beside_so_many(100, &node, watch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn past_twice_the_capacity_a_tablet_with_no_seat_is_served_at_its_appointment() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let (late, mut idle) = (latecomers(&node).await, Idle::new(&node, "idle").await);
+    let watch = async {
+        wait(60).await;
+        node.ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+        let wait_s = appointment(&idle.hold(&node, 40).await.unwrap());
+        assert!((5..=200).contains(&wait_s), "{wait_s}");
+        // Others take all the room that there is for those with no appointment.
+        wait(wait_s).await;
+        fill_the_door(&late, &node).await;
+        let Route::Pack { digest, .. } = step(&idle.tablet, &node, &mut idle.poll).await.route
+        else {
+            panic!("it gets no pack");
+        };
+        let pack = format!("GET /sync/v1/regions/north/packs/{digest}");
+        assert_eq!(node.with_key(&idle.tablet.token).send_bytes(&pack, ()).await.status(), 200);
+        surveys_and_deletes(&idle.tablet, &node).await;
+        appointment(&idle.hold(&node, 40).await.unwrap());
+    };
+    beside_so_many(400, &node, watch).await;
+}
+
+/// Has `tablets` survey and poll until a poll is refused, and gives a tablet that has met that.
+async fn fill_the_door<'a>(tablets: &'a [Tablet], node: &Member) -> &'a Tablet {
+    let visit = async |tablet: &Tablet| {
+        let (survey, poll) = (Tablet::body(&[1], &[]), Poll::default());
+        tokio::join!(tablet.send(node, survey), tablet.poll(node, &poll)).1.err()
+    };
+    let statuses = join_all(tablets.iter().map(visit)).await;
+    &tablets[statuses.iter().position(|&it| it == Some(429)).expect("no poll is refused")]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_packed_node_gives_no_appointment_to_a_revoked_token_or_to_a_key() {
+    let cluster = Cluster::new(Tuning::default());
+    let (node, office) = (cluster.start_idle().await, cluster.start_idle().await);
+    node.upsert("north", &["a"]).await;
+    let late = latecomers(&node).await;
+    let (lost, retired) = (Idle::new(&node, "lost").await, Idle::new(&node, "retired").await);
+    let watch = async {
+        wait(60).await;
+        for idle in [&lost, &retired] {
+            appointment(&idle.hold(&node, 40).await.unwrap());
+        }
+        office.ok("DELETE /v1/devices/lost?wipe=true", json!(null)).await;
+        office.ok("DELETE /v1/devices/retired", json!(null)).await;
+        assert_eq!(retired.hold(&node, 40).await.unwrap().status(), 401);
+        assert_eq!(capture(&retired.tablet, &node, 1).await.status(), 401);
+        let order = lost.hold(&node, 40).await.unwrap();
+        assert!(open::<WipeOrder>(order.body()).is_ok(), "{order:?}");
+
+        fill_the_door(&late, &node).await;
+        assert_eq!(node.send_bytes("GET /healthz", ()).await.status(), 200);
+        node.upsert("north", &["b"]).await;
+    };
+    beside_so_many(400, &node, watch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn once_the_crowd_has_gone_a_tablet_needs_its_appointment_no_more() {
+    let node = Cluster::lone().await;
+    node.upsert("north", &["a"]).await;
+    let idle = Idle::new(&node, "idle").await;
+    let watch = async {
+        wait(60).await;
+        assert!(appointment(&idle.hold(&node, 40).await.unwrap()) > 15);
+    };
+    beside_so_many(600, &node, watch).await;
+    wait(15).await;
+    assert_eq!(idle.hold(&node, 10).await.unwrap().status(), 200);
+    idle.tablet.capture(&node, 1).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,28 +8,34 @@ use cellsync_protocol::v2::{Poll, PollReply, open, seal};
 use cellsync_protocol::{Next, routes};
 use serde_json::json;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{STORE_LATENCY, reads, step};
 use crate::rig::*;
 
 /// A tablet that is in step, and what it last heard.
 #[derive(Clone)]
-struct Idle {
-    tablet: Tablet,
-    poll: Poll,
+pub struct Idle {
+    pub tablet: Tablet,
+    pub poll: Poll,
     settings: String,
 }
 
 impl Idle {
-    async fn new(node: &Member, name: &str) -> Idle {
+    pub async fn new(node: &Member, name: &str) -> Idle {
         let (tablet, mut poll) = (Tablet::enroll(node, name, "north").await, Poll::default());
         step(&tablet, node, &mut poll).await;
         let settings = tablet.poll(node, &poll).await.unwrap().settings_tag();
         Idle { tablet, poll, settings }
     }
 
-    fn hold(&self, node: &Member, seconds: u64) -> JoinHandle<Response<Bytes>> {
+    /// The same as after a cut.
+    fn resume(&self, node: &Member) -> JoinHandle<Response<Bytes>> {
+        let settings = self.settings.clone() + routes::RESUMED_MARK;
+        Idle { settings, ..self.clone() }.hold(node, 900)
+    }
+
+    pub fn hold(&self, node: &Member, seconds: u64) -> JoinHandle<Response<Bytes>> {
         let device = node.with_key(&self.tablet.token);
         let request = device
             .request(&format!("POST {}", routes::poll("north")))
@@ -223,4 +229,65 @@ async fn a_delete_ends_a_hold_on_a_writer_that_refused_connections_for_a_moment(
         assert_eq!(message(&held.await.unwrap()).unwrap().head, 2);
         assert!(confirmed.elapsed() < seconds(5), "{:?}", confirmed.elapsed());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_poll_hears_of_a_delete_that_its_node_was_never_told_of() {
+    let cluster = Cluster::new(Tuning::default());
+    let (holder, other) = (cluster.start_idle().await, cluster.start_idle().await);
+    holder.upsert("north", &["a"]).await;
+    let idle = Idle::new(&holder, "t").await;
+    let earlier = idle.resume(&holder);
+    wait(1).await;
+    other.ok("POST /v1/regions/north/changes", json!({"delete": ["a"]})).await;
+    let (resumed, held) = (Instant::now(), idle.resume(&holder));
+    for held in [held, earlier] {
+        assert_eq!(message(&held.await.unwrap()).unwrap().head, 2);
+    }
+    assert!(resumed.elapsed() <= seconds(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_poll_is_not_held_by_a_store_that_has_gone_back_or_for_a_revoked_token() {
+    for is_revoked in [false, true] {
+        let cluster = Cluster::new(Tuning::default());
+        let (holder, other) = (cluster.start_idle().await, cluster.start_idle().await);
+        holder.upsert("north", &["a"]).await;
+        let mut idle = Idle::new(&holder, "t").await;
+        let snapshot = cluster.backup();
+        holder.upsert("north", &["b"]).await;
+        step(&idle.tablet, &holder, &mut idle.poll).await;
+        match is_revoked {
+            true => _ = other.ok("DELETE /v1/devices/t", json!(null)).await,
+            false => cluster.put_back(&snapshot).await,
+        }
+        let (resumed, answer) = (Instant::now(), idle.resume(&holder).await.unwrap());
+        assert!(message(&answer).is_none() && resumed.elapsed() < seconds(2));
+        assert_eq!(answer.status() == 401, is_revoked);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_polls_cost_the_store_a_third_of_what_ordinary_ones_do() {
+    let reads_for = async |resumes: bool| {
+        let node = Cluster::lone().await;
+        node.upsert("north", &["a"]).await;
+        let (idle, mut last) = (Idle::new(&node, "t").await, None);
+        *node.link.read_delay.lock() = STORE_LATENCY;
+        let before = reads(&node).await;
+        // As often as the links of 230 tablets are cut.
+        for _ in 0..240 {
+            let next = sleep(seconds(1) / 4);
+            match resumes {
+                true => last = Some(idle.resume(&node)),
+                false => _ = idle.tablet.poll(&node, &idle.poll).await.unwrap(),
+            }
+            next.await;
+            last.take().inspect(|held| assert!(!held.is_finished())).inspect(JoinHandle::abort);
+        }
+        reads(&node).await - before
+    };
+    let (resumed, ordinary) = (reads_for(true).await, reads_for(false).await);
+    println!("{resumed} and {ordinary} reads");
+    assert!(3.0 * resumed < ordinary);
 }

@@ -18,6 +18,9 @@ pub const REFUSED_HANDSHAKE: io::ErrorKind = io::ErrorKind::InvalidData;
 /// began, as a balancer with no nodes does.
 pub const DROPPED_HANDSHAKE: io::ErrorKind = io::ErrorKind::ConnectionAborted;
 
+/// A device asks again after this long, however far off its appointment is, as the load may have ended.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(100);
+
 /// The outcome of one attempt.
 pub type Attempt<T> = Result<T, Failure>;
 
@@ -183,6 +186,9 @@ impl Failure {
 
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
+            Failure::Status { retry_after: Some(wait), .. } if self.is_appointment() => {
+                Some(LONGEST_ABSENCE.min(*wait))
+            }
             Failure::Status { retry_after, .. } => *retry_after,
             _ => None,
         }

@@ -67,6 +67,11 @@ impl HandshakeQueue {
             && state.last_empty.elapsed() >= STANDING_TIME
     }
 
+    /// About how many tablets wait in a queue that is backed up. Each makes two handshakes.
+    pub(super) fn tablets_waiting(&self) -> usize {
+        if self.is_backed_up() { self.state.lock().waiting.len() / 2 } else { 0 }
+    }
+
     /// Sets the number of turns for rounds of tasks that take this long.
     pub(super) fn fit_rounds_of(self: &Arc<Self>, round: Duration) {
         let mut state = self.state.lock();

@@ -120,9 +120,10 @@ impl Seats {
 
     /// Those who were sent away may never return, so their number alone doesn't show that it is.
     fn is_packed_in(&self, state: &State) -> bool {
+        let arriving = self.handshakes.tablets_waiting();
         state.outnumbered_since.is_some_and(|since| since.elapsed() >= OUTNUMBERED_FOR)
-            && state.waiting.len() > state.seated.len()
-            && (state.is_short() || self.handshakes.is_backed_up())
+            && state.waiting.len() + arriving > state.seated.len()
+            && (state.is_short() || arriving > 0)
     }
 
     /// Lets `device` run an errand, or else gives the time until its appointment.
@@ -153,7 +154,7 @@ impl Seats {
     fn current(&self) -> MutexGuard<'_, State> {
         let (mut state, now) = (self.state.lock(), Instant::now());
         if now - *state.round_began.get_or_insert(now) >= ROUND {
-            state.end_round(self.handshakes.is_backed_up());
+            state.end_round(self.handshakes.tablets_waiting());
         }
         state
     }
@@ -264,7 +265,8 @@ impl State {
         wait
     }
 
-    fn end_round(&mut self, is_in_rush: bool) {
+    /// In a rush few get as far as asking for a seat, so those that are `arriving` count as waiting.
+    fn end_round(&mut self, arriving: usize) {
         let now = Instant::now();
         self.round_began = Some(now);
         self.seated.retain(|_, seat| seat.lapses > now);
@@ -279,8 +281,9 @@ impl State {
         }
         // After a deep cut the seats say less of the node's capacity than what it has lately carried.
         let (seated, proven) = (self.seated.len(), self.limit.proven());
-        let is_outnumbered = seated + self.waiting.len() > 2 * seated.max(proven);
+        let is_outnumbered = seated + self.waiting.len() + arriving > 2 * seated.max(proven);
         self.outnumbered_since = self.outnumbered_since.or(Some(now)).filter(|_| is_outnumbered);
-        self.book.begin_round(proven, self.is_short() || is_in_rush, is_in_rush);
+        let is_idle = !self.is_short() && 2 * seated < proven;
+        self.book.begin_round(proven, is_idle, arriving > 0);
     }
 }

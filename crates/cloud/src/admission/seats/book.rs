@@ -13,10 +13,12 @@ use tokio::time::Instant;
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(200);
 /// A return costs about three uploads, and only a device that returns can fill a free seat. So there is
 /// one for so many of the uploads that the node has shown it can take.
-const UPLOADS_PER_RETURN: f64 = 14.0;
-/// A node in a rush confirms few uploads. Its speed then shows in the appointments that it gives.
-const BOOKINGS_PER_RETURN: f64 = 4.0;
-const LEAST_RETURNS_PER_SECOND: f64 = 12.0;
+const UPLOADS_PER_RETURN: f64 = 18.0;
+/// A node that devices flock to confirms few uploads. Its speed then shows in the appointments that it
+/// gives. In a rush of handshakes most have yet to survey and catch up, which makes their returns dearer.
+const BOOKINGS_PER_RETURN: f64 = 2.0;
+const BOOKINGS_PER_RETURN_IN_RUSH: f64 = 4.0;
+const LEAST_RETURNS_PER_SECOND: f64 = 8.0;
 /// So many may come with no appointment for each one that is booked. Behind a balancer, both lanes of
 /// most devices return to another node than the one that booked them.
 const WALK_INS_PER_RETURN: f64 = 3.0;
@@ -30,6 +32,12 @@ pub(super) enum Lane {
     Downloads,
 }
 
+impl Lane {
+    fn other(self) -> Lane {
+        if self == Lane::Uploads { Lane::Downloads } else { Lane::Uploads }
+    }
+}
+
 #[derive(Clone, Copy)]
 enum Entry {
     Due(Instant),
@@ -40,25 +48,33 @@ enum Entry {
 pub(super) struct Book {
     /// By the hash of a device's name.
     entries: BTreeMap<(u64, Lane), Entry>,
-    /// The last appointment, unless the shortage that it was given in is over.
+    /// The last appointment, unless the node has been idle since.
     last: Option<Instant>,
     returns_per_second: f64,
+    is_in_rush: bool,
     /// How many appointments this round has given, and how many more devices it takes with none.
     booked: usize,
     walk_ins: usize,
 }
 
 impl Book {
-    /// Whether a lane is on a visit, which begins now if it is due or there is room.
+    /// Whether a lane is on a visit, which begins now if it is due. With no appointment it joins the
+    /// other lane's visit, or walks in if there is room.
     pub fn lets_in(&mut self, device: u64, lane: Lane) -> bool {
         let now = Instant::now();
-        match self.entries.get(&(device, lane)) {
-            Some(&Entry::Visit { ends, .. }) if now < ends => return true,
-            Some(&Entry::Due(due)) if due <= now => {}
-            _ if self.walk_ins > 0 => self.walk_ins -= 1,
-            _ => return false,
-        }
-        self.entries.insert((device, lane), Entry::Visit { ends: now + VISIT, held_polls: 0 });
+        let entry = |lane| self.entries.get(&(device, lane)).copied();
+        let ends = match (entry(lane), entry(lane.other())) {
+            (Some(Entry::Visit { ends, .. }), _) if now < ends => return true,
+            (Some(Entry::Due(due)), _) if now < due => return false,
+            (Some(Entry::Due(_)), _) => now + VISIT,
+            (_, Some(Entry::Visit { ends, .. })) if now < ends => ends,
+            _ if self.walk_ins == 0 => return false,
+            _ => {
+                self.walk_ins -= 1;
+                now + VISIT
+            }
+        };
+        self.entries.insert((device, lane), Entry::Visit { ends, held_polls: 0 });
         true
     }
 
@@ -82,7 +98,7 @@ impl Book {
             Some(&Entry::Due(due)) if due > now => Some(due),
             _ => None,
         };
-        let due = [lane, Lane::Uploads, Lane::Downloads].into_iter().find_map(ahead);
+        let due = ahead(lane).or(ahead(lane.other()));
         let due = due.unwrap_or_else(|| {
             self.booked += 1;
             let gap = Duration::from_secs_f64(self.rate().recip());
@@ -94,19 +110,23 @@ impl Book {
     }
 
     fn rate(&self) -> f64 {
-        let of_rush = self.booked as f64 / BOOKINGS_PER_RETURN;
-        self.returns_per_second.max(of_rush).max(LEAST_RETURNS_PER_SECOND)
+        self.returns_per_second.max(self.rate_of_bookings()).max(LEAST_RETURNS_PER_SECOND)
+    }
+
+    fn rate_of_bookings(&self) -> f64 {
+        let each = if self.is_in_rush { BOOKINGS_PER_RETURN_IN_RUSH } else { BOOKINGS_PER_RETURN };
+        self.booked as f64 / each
     }
 
     /// Begins a round of a second at a node that has lately confirmed so many `uploads` in one.
-    pub fn begin_round(&mut self, uploads: usize, is_short_of_seats: bool, is_in_rush: bool) {
-        let (now, booked) = (Instant::now(), std::mem::take(&mut self.booked));
-        self.returns_per_second =
-            (uploads as f64 / UPLOADS_PER_RETURN).max(booked as f64 / BOOKINGS_PER_RETURN);
+    pub fn begin_round(&mut self, uploads: usize, is_idle: bool, is_in_rush: bool) {
+        let now = Instant::now();
+        self.returns_per_second = self.rate_of_bookings().max(uploads as f64 / UPLOADS_PER_RETURN);
+        (self.booked, self.is_in_rush) = (0, is_in_rush);
         // In a rush, each request that is served keeps several others retrying.
         self.walk_ins = if is_in_rush { 0 } else { (WALK_INS_PER_RETURN * self.rate()) as usize };
         // Those who were booked may all have gone, and nobody should wait behind them at an idle node.
-        self.last.take_if(|_| !is_short_of_seats);
+        self.last.take_if(|_| is_idle && !is_in_rush);
         self.entries.retain(|_, entry| match *entry {
             Entry::Due(due) => now < due + LONGEST_WAIT,
             Entry::Visit { ends, .. } => now < ends,

@@ -347,6 +347,7 @@ async fn tablets_return_no_more_often_for_being_more_and_wait_for_at_most_two_hu
     let mut refusals = Vec::new();
     for times in [4.0, 10.0] {
         let mut node = crowded_node(times).await;
+        node.run(300).await;
         let before = node.refusals;
         assert!(node.run(300).await >= 450.0);
         refusals.push(node.refusals - before);

@@ -25,7 +25,7 @@ hour the tablet asks for the longest of 50, 25 and 10 s that is below it. That m
 
 Downloads take turns under one lock, and a held poll must not hold that. So it waits outside, and its reply is used only if the region and
 the assignment are as they were when it was sent. Otherwise an ordinary poll follows. A failed hold is never reported, as that poll will
-say what is wrong.
+say what is wrong. After a cut, the hold is [resumed](fewer-reads-for-a-fleet.md) instead.
 
 Holding makes a busy region dearer than polling did: each change is a step and a commit. A token bucket follows 30 changes at once, and
 then one every 5 s.

@@ -6,6 +6,7 @@ Two overloaded nodes confirmed less than one, and stood aside in turn. A node re
 Five rules judged load, each by its own sign: the shedder's two urgencies, the halving budget, the detection of a full link, and standing aside.
 
 [Later work](the-start-of-a-shift-change.md) has changed how seats return, and the queue of handshakes no longer costs any. A node now also [waits out the loss of a peer](where-the-fleets-time-goes.md#the-fixes-each-alone) before its first cut.
+The rules for appointments below have since given way to [a book that covers every request](appointments-for-every-request.md).
 
 ## Design
 

@@ -85,7 +85,7 @@ I stop working on the fleet's speed here. Nothing below is fixed.
 | 2,000 `GET`s | **Uploads are not the cause.** Each node has its own turns for commits and polls, and checks tokens by itself, so more nodes make more `GET`s. | Most nodes made 190 to 220 a second, whatever their clients. With almost no upload left there were still 2,680 in all. Six nodes with 300 regions and only 4,800 clients made 2,040. |
 | 150 kB a client | The allocator's slack, and about 400 MB for each node that doesn't depend on its clients. | [Earlier counts](what-an-upload-costs.md#memory-the-target-is-missed) found 135 kB in use. |
 | 2 sockets | A stream and a held poll each have one, so any probe's is over the limit. Fewer needs polls on the stream's connection. | Without probes it is 1.90, as a link is cut 5% of the time. This run had 830 probes a second. |
-| 90% of the capacity at five times the load | **What goes first takes all of the time.** No seat limits arrivals, polls or downloads. | [See below](#other-failures). |
+| 90% of the capacity at five times the load | **A storm of retries takes all of the time.** No seat limited arrivals, polls or downloads, [as it does now](appointments-for-every-request.md). | [See below](#other-failures). |
 
 Six nodes of 8 cores are still not shown to carry the fleet. It took 20 cores, where five survivors have 40. After the loss it had up to 3.1 sockets a client, or about 25,000 for each of five.
 
@@ -150,7 +150,7 @@ For overload, two nodes shared one core, or half of one, and the clients only up
 | 1,800 on a half | 20 MB/s after a minute, and still rising | |
 | 8,000 on a half: about six times its capacity | **under 1 MB/s from 30 to 110 s,** and 1.9 at the end | 4,534 |
 
-**So the target for overload is missed by far.** At the full run's cost, 8,000 clients on such links take about a core just to be online, and that work goes first. The model of seats has no such cost. Other work shared that core too, so the capacities are rough.
+**So the target for overload is missed by far.** I blamed the cost of being online, which is about a core for 8,000 clients on such links. That was wrong: few of them ever got online. They gave up on their handshakes and came straight back, and [that storm](appointments-for-every-request.md) took the time. Other work shared that core too, so the capacities are rough.
 
 ## Earlier: on one machine
 

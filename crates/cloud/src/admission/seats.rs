@@ -86,8 +86,9 @@ impl Place {
 pub(crate) enum Errand {
     /// Or any other upload with no captures, such as one of deletes.
     Survey,
-    /// Or a download.
     Poll,
+    /// What a poll has named, perhaps at another node or before a long wait for a survey.
+    Download,
     /// By a device that has so many regions.
     HeldPoll {
         regions: usize,
@@ -141,12 +142,15 @@ impl Seats {
             }
             Errand::LongDownload { .. } => Err(state.keep_waiting(device, Lane::Downloads)),
             _ if is_seated => Ok(()),
-            Errand::Survey if state.book.lets_in(device, Lane::Uploads) => Ok(()),
+            Errand::Survey if state.book.lets_in(device, Lane::Uploads, false) => Ok(()),
             Errand::Survey => Err(state.keep_waiting(device, Lane::Uploads)),
-            Errand::Poll if state.book.lets_in(device, Lane::Downloads) => Ok(()),
+            Errand::Poll if state.book.lets_in(device, Lane::Downloads, false) => Ok(()),
+            Errand::Download if state.book.lets_in(device, Lane::Downloads, true) => Ok(()),
             Errand::HeldPoll { regions } if state.book.lets_hold(device, regions) => Ok(()),
             // It may want no seat, and idle devices must not keep a node packed by their number.
-            Errand::Poll | Errand::HeldPoll { .. } => Err(state.book.book(device, Lane::Downloads)),
+            Errand::Poll | Errand::Download | Errand::HeldPoll { .. } => {
+                Err(state.book.book(device, Lane::Downloads))
+            }
         }
     }
 

@@ -54,7 +54,8 @@ pub(super) async fn door(State(cloud): Shared, mut request: Request, next: Next)
     };
     let errand = match asks_hold {
         true => Errand::HeldPoll { regions: access.enrolment().regions.len() },
-        false => Errand::Poll,
+        false if is_poll => Errand::Poll,
+        false => Errand::Download,
     };
     // A held poll must not keep a state of the control log alive.
     let device = { access }.device;

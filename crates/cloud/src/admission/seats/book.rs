@@ -23,7 +23,7 @@ const LEAST_RETURNS_PER_SECOND: f64 = 8.0;
 /// most devices return to another node than the one that booked them.
 const WALK_INS_PER_RETURN: f64 = 3.0;
 /// The longest that a visit lasts. It ends sooner once its device has nothing more to ask.
-const VISIT: Duration = Duration::from_secs(15);
+const VISIT: Duration = Duration::from_secs(30);
 
 /// A tablet makes two kinds of request side by side, and each keeps its own appointment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,8 +59,8 @@ pub(super) struct Book {
 
 impl Book {
     /// Whether a lane is on a visit, which begins now if it is due. With no appointment it joins the
-    /// other lane's visit, or walks in if there is room.
-    pub fn lets_in(&mut self, device: u64, lane: Lane) -> bool {
+    /// other lane's visit, or walks in if there is room or it `was_invited`.
+    pub fn lets_in(&mut self, device: u64, lane: Lane, was_invited: bool) -> bool {
         let now = Instant::now();
         let entry = |lane| self.entries.get(&(device, lane)).copied();
         let ends = match (entry(lane), entry(lane.other())) {
@@ -68,6 +68,7 @@ impl Book {
             (Some(Entry::Due(due)), _) if now < due => return false,
             (Some(Entry::Due(_)), _) => now + VISIT,
             (_, Some(Entry::Visit { ends, .. })) if now < ends => ends,
+            _ if was_invited => now + VISIT,
             _ if self.walk_ins == 0 => return false,
             _ => {
                 self.walk_ins -= 1;

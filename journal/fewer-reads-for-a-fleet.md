@@ -12,9 +12,9 @@ A fresh read of a log is three `GET`s: the next slot, the floor, and the slot th
 | --- | --- | ---: | --- |
 | A commit | a `PUT` and three `GET`s, or two and a `LIST` if polls share it | about 1,500 | A busy node makes 25 a second in place of 50, but still about two for each busy region. |
 | An ordinary poll | a read of the control log, and one of the region's with a `LIST` | about 900 | A cut no longer causes one. Those of older tablets are paced as commits are. |
-| An upload, a poll or a download | a read of the control log, with at most 60 ms between two | about 600 | Captures trust a read of up to 0.5 s ago, as commits do already. A revocation waits that out. |
+| An upload, a poll or a download | a read of the control log, with at most 60 ms between two | about 600 | The same. Appointments and resumed polls trust a read of up to 0.5 s ago, which a revocation waits out. |
 
-Polls, downloads, surveys and deletes still read the control log afresh, since a tablet that is moved at one node must see that at any other. No call of a read could go: each notices another way in which a store can lose a slot.
+**I let captures trust such a read too, and took that back.** A late upload then made a region that had just been deleted anew, in the collection's former mode, and so shared what should have been held. `a_late_upload_to_an_unaware_node_makes_a_deleted_region_in_the_collections_mode` showed it. It would take a deletion that waits as a revocation does. No call of a read could go: each notices another way in which a store can lose a slot.
 
 ## Resuming a hold
 

@@ -38,8 +38,7 @@ pub(super) async fn log(chunk: &Chunk<'_>) -> Answer<UploadReply> {
         return Ok(reply);
     }
     let inline = async {
-        let access = chunk.authorize().await?;
-        standing::check_witnesses(chunk.cloud, &head.witnesses).await?;
+        let access = authorize(chunk, &head.witnesses).await?;
         log_in_regions(chunk, &access, &head, check(chunk, &access).await?, &[]).await
     };
     chunk.log_at_writer(Box::pin(inline)).await
@@ -62,19 +61,10 @@ async fn log_by_reference(chunk: &Chunk<'_>, head: &UploadHead) -> Answer<Option
         .iter()
         .cloned()
         .partition(|it| is_left_to_writer && it.region == chunk.region);
-    let is_only_captures = is_left_to_writer && !head.survey && head.resent.is_none();
     // Bytes that nothing refers to have no effect, so the token is checked while they travel.
     let store =
         upload.store(&chunk.cloud.upload_writer, |_| head.resent.is_none()).map_err(ApiError::from);
-    let authorize = async {
-        // The token's region is known to take them, so only a revocation could turn them down.
-        let access = match is_only_captures {
-            true => Access::leased(chunk.cloud, &chunk.request.headers).await?,
-            false => chunk.authorize().await?,
-        };
-        standing::check_witnesses(chunk.cloud, &others).await.map(|()| access)
-    };
-    let (upload, access) = tokio::try_join!(biased; store, authorize)?;
+    let (upload, access) = tokio::try_join!(biased; store, authorize(chunk, &others))?;
     match log_in_regions(chunk, &access, head, (upload, refused), &for_writer).await {
         Err(error) if error.status == StatusCode::GONE => Ok(None),
         reply => reply.map(Some),
@@ -97,6 +87,12 @@ fn open_head(sealed: &[u8]) -> Answer<UploadHead> {
     } else {
         Ok(head)
     }
+}
+
+async fn authorize(chunk: &Chunk<'_>, witnesses: &[Witness]) -> Answer<Access> {
+    let access = chunk.authorize().await?;
+    standing::check_witnesses(chunk.cloud, witnesses).await?;
+    Ok(access)
 }
 
 async fn check(chunk: &Chunk<'_>, access: &Access) -> Answer<Checked> {

@@ -91,7 +91,12 @@ struct Idle {
 
 impl Idle {
     /// There is none unless, as far as this node has seen, the poll's answer would tell nothing new.
-    async fn check(cloud: &Arc<Cloud>, region: &str, headers: &HeaderMap, body: &[u8]) -> Option<Idle> {
+    async fn check(
+        cloud: &Arc<Cloud>,
+        region: &str,
+        headers: &HeaderMap,
+        body: &[u8],
+    ) -> Option<Idle> {
         let access = match is_resumed(headers) {
             true => Access::leased(cloud, headers).await.ok()?,
             false => Access::likely(cloud, Need::Token, headers).await.ok()?,

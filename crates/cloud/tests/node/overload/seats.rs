@@ -129,13 +129,13 @@ async fn below_twice_the_capacity_a_tablet_with_no_seat_still_polls_surveys_and_
         surveys_and_deletes(tablet, &node).await;
         let mut has_anyone_waited = false;
         for number in 0..12 {
+            idle.catch_up(&node).await;
             let held = idle.hold(&node, 40);
             wait(5).await;
             assert!(!held.is_finished());
             has_anyone_waited |= node.metric("cellsync_waiting_devices").await > 0.0;
             node.upsert("north", &[&number.to_string()]).await;
             assert_eq!(held.await.unwrap().status(), 200);
-            step(&idle.tablet, &node, &mut idle.poll).await;
         }
         assert!(has_anyone_waited);
     };

@@ -29,7 +29,19 @@ impl Idle {
         Idle { tablet, poll, settings }
     }
 
-    /// The same as after a cut.
+    /// Polls until it is in step again.
+    pub async fn catch_up(&mut self, node: &Member) {
+        loop {
+            let reply = self.tablet.poll(node, &self.poll).await.unwrap();
+            match reply.next {
+                Next::InStep => return self.settings = reply.settings_tag(),
+                Next::Step(_) => _ = step(&self.tablet, node, &mut self.poll).await,
+                _ => wait(1).await,
+            }
+        }
+    }
+
+    /// A hold that follows a cut.
     fn resume(&self, node: &Member) -> JoinHandle<Response<Bytes>> {
         let settings = self.settings.clone() + routes::RESUMED_MARK;
         Idle { settings, ..self.clone() }.hold(node, 900)

@@ -130,7 +130,7 @@ async fn below_twice_the_capacity_a_tablet_with_no_seat_still_polls_surveys_and_
         let mut has_anyone_waited = false;
         for number in 0..12 {
             idle.catch_up(&node).await;
-            let held = idle.hold(&node, 40);
+            let held = idle.hold(&node, 19);
             wait(5).await;
             assert!(!held.is_finished());
             has_anyone_waited |= node.metric("cellsync_waiting_devices").await > 0.0;
@@ -139,7 +139,7 @@ async fn below_twice_the_capacity_a_tablet_with_no_seat_still_polls_surveys_and_
         }
         assert!(has_anyone_waited);
     };
-    beside_so_many(110, &node, watch).await;
+    beside_a_crowd(&node, watch).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -135,12 +135,14 @@ mod tests {
         let begin = async |is_poll: bool| {
             let admitted = timeout(2 * GRACE, connections.admit(100)).await;
             let connection = admitted.expect("the node takes no more");
-            let (exchange, weak) = (Exchange::begin(connection.clone()), serve(connection.clone()));
+            let exchange = Exchange::begin(connection.clone());
             let stays = !is_poll || connection.try_to_hold();
             exchange.claim(Arc::new(requests.enter("t", usize::MAX).unwrap()), None);
-            if stays {
-                tokio::spawn(async move { exchange.connection().closed().await });
-            }
+            let (weak, under_way) = (Arc::downgrade(&connection), stays.then_some(exchange));
+            tokio::spawn(async move {
+                connection.closed().await;
+                drop(under_way);
+            });
             stays.then_some(weak)
         };
         let (mut held, mut uploads) = (Vec::new(), Vec::new());

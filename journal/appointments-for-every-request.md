@@ -27,3 +27,17 @@ Nothing calls a tablet back when the load ends. A new one asks again after 100 s
 - **That a fixed rate of returns would do.** At the start a node has confirmed nothing, and a slow book then leaves its seats empty: in the model it had under 80% of its capacity after a minute. So the rate also follows how fast appointments are being given. In the model a half of that passes, and two fifths fail. In a rush of handshakes it is a quarter, which is a guess from what a first visit costs.
 - **That the book could start afresh after 10 s with no refusal.** That happens between two cuts of the seats, and each fresh book added to the old ones. In the model, at four times the capacity, refusals fell from 59 to 21 a second once only an idle node did so, and the capacity used rose from 87 to 96%.
 
+## On real processes
+
+**The target is not shown:** it is 80% of the capacity from 90 s on, and all caught up in six minutes. These are single runs of `tools/benchmarks/overload.sh`, with clients of 0.5.0, downloads of 21 kB and no link-time optimization. The checker passed in each.
+The machine had three to seven times as much work as cores, so a gigabyte cost the nodes 100 to 235 s in place of 25 to 36, and 8,000 clients were some 20 to 35 times their capacity. Even the 1,200 had polls refused, so the shares flatter.
+
+| Build | The nodes' cores | The storm ended at | Captures a second from 90 s | Of what 1,200 got | Caught up by 320 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The first | 0.4 | 170 s | 1,600 | 77% | under 1,352 |
+| And handshakes count as waiting | 0.8 | 70 s | 6,800 | 140% | 5,174 |
+| And the book's present rates | 0.7 | 90 s | 4,500 | 158% | 4,654 |
+
+In that hour, on 0.4 cores, 1,200 clients got 630 captures a second from nodes of 0.5.0, and 1,900 from the first build. The rule that lets a download follow its poll came after these runs, and none had the main job's downloads.
+
+What stands in the way of catching up is the storm's length: a tablet that is first refused at 70 s may return 275 s later. One whose visit falls into the storm often fails to finish it, and goes to the end of the book.

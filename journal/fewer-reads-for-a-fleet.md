@@ -25,3 +25,7 @@ A trial simply held the poll again after a cut. It saved 63% of an idle fleet's 
 - **A dead link would never show in the status.** So an ordinary poll follows once the cut has lasted 8 s, or if the hold lasted under 2 s.
 - **A node of 0.5.0 makes no such read.** The mark is therefore part of the settings' tag, and that node answers at once, from the store.
 
+## What it gained
+
+On the virtual clock, four polls a second of one region took 1,572 reads in a minute, and as many resumed ones 643. Most of those are the control log's, which all regions share.
+The slower pace was not measured alone. By the table, 13 nodes should now make about 2,000 `GET`s a second, so the target is at best just met, and 1,000 would need each region to commit only once a second.

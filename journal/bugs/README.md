@@ -38,13 +38,14 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Reads wait while a rollback reads its log again](open-rollback-reads-its-log-again.md)
 - [A record's own content is a conflict if it has no timestamp](open-same-content-from-before-the-enrolment.md)
 - [Saturated softmaxes lose recall under l2](open-saturated-softmax-under-l2.md)
-- [What independent tests found in this release's fixes](open-finds-in-the-fixes-of-0-6-0.md)
 - [The simulator's seeds that still fail](open-seeds.md)
 - [A slow write that shows no progress times out](open-slow-write-that-shows-no-progress.md)
 - [Overloaded nodes take over a minute to reach their capacity](open-tls-at-twice-the-capacity.md)
 - [Two wrong clocks make an old disk's delete lose](open-two-wrong-clocks-make-a-delete-lose.md)
 - [The unluckiest tablets miss their limits](open-unluckiest-tablets-miss-their-limits.md)
 - [Visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
+- [An upgraded tablet keeps a held capture that another folder overwrote before](open-upgraded-tablet-keeps-an-overwritten-capture.md)
+- [A region that has outgrown its tablet's disk stops its deletes](open-growth-stops-deletes.md)
 
 ## A tablet's writes
 
@@ -227,6 +228,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [The place of the files was opened once, and trusted](place-of-files-was-trusted.md)
 - [Revoked keys and tokens went on writing files, and the audit knew nothing of files](revoked-callers-wrote-files.md)
 - [A tablet's unsent photos counted nowhere](unsent-files-counted-nowhere.md)
+- [A delete by age read the marks of every file](delete-by-age-read-every-mark.md)
 
 ### Full and read-only disks
 
@@ -299,6 +301,10 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [One region could use up every sync](regions-starved-in-a-sync.md)
 - [A step that the cloud couldn't serve was tried for ever](step-that-the-cloud-cannot-serve.md)
 - [A tablet's unsent capture kept it from downloading while the store only read](unsent-capture-stops-downloads.md)
+- [Outlines were derived anew each time that an app took memory](outlines-derived-anew-at-each-burst.md)
+- [Planes got capped apps killed at every start](planes-killed-capped-apps.md)
+- [Upkeep never ended on a capped tablet with several regions](upkeep-never-ended-under-a-cap.md)
+- [Worn planes could stay for good after a branch divided](worn-planes-stayed-after-a-branch-divided.md)
 
 ### Short visits, small budgets and cut links
 
@@ -371,6 +377,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Tiny values lost their neighbours under dot](tiny-values-under-dot.md)
 - [Recall was low along directions that are fifty times weaker than the rest](very-weak-directions.md)
 - [Very weak directions lost recall in a region that upserts filled](weak-directions-by-upserts.md)
+- [Paced codes left recall low for days or months](paced-codes-left-recall-low.md)
+- [A rollback or a restore undid a recoding](rollback-undid-a-recode.md)
 
 ### Recall: leaves, and ending a search
 
@@ -522,6 +530,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A second restore repeated the lost rollback and deletes](second-restore-repeated-itself.md)
 - [A whole restore undid a patch that both stores had](whole-restore-drops-a-repeat.md)
 - [Writes that a backup took before `restore` ran got in its way](writes-before-the-restore.md)
+- [The manual's repeats undid deletes, as nothing said what the restore had kept](repeats-of-writes-that-a-restore-had-kept.md)
 
 ### Resends after a lossy restore
 
@@ -550,6 +559,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Captures that no cloud had were treated as lost ones](unconfirmed-writes-passed-for-lost.md)
 - [An unsent correction lost if the restored region had no write of its tablet](unsent-correction-of-a-tablet-without-writes.md)
 - [A lossy restore made unsent and converted writes lose](unsent-writes-lost-to-a-restore.md)
+- [A repeated delete ended a later capture, and nothing said so](repeated-delete-ended-a-later-capture.md)
 
 ### Versions after a restore
 
@@ -628,6 +638,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A backup lacked the copies of floors](backup-lacked-copies-of-floors.md)
 - [A repair took a control slot of another history](repair-took-another-historys-slot.md)
 - [Seconds of false 404s had sound blobs given up](sound-blobs-given-up-after-404s.md)
+- [Three gaps in repairs](three-gaps-in-repairs.md)
 
 ### Rollbacks
 
@@ -648,6 +659,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A rollback went to a version that a snapshot had made again](rollback-to-a-reused-version.md)
 - [Tablets downloaded records that they had, after a rollback](rolled-back-records-downloaded.md)
 - [A short retention lost a capture to a rollback](short-retention-and-a-rollback.md)
+- [A rollback erased the only copy of a promoted capture](rollback-erased-an-expired-promotion.md)
 
 ### The feed and promotions
 
@@ -844,6 +856,10 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [A cloud of two nodes never noticed a full link](two-nodes-missed-a-full-link.md)
 - [A writer that answered pings kept its regions, though it got no work done](writer-that-only-answers-pings.md)
 - [A slow writer kept its regions, or kept taking them back](writer-that-sheds-load.md)
+- [Other regions' backlogs held up a quiet region's deletes](backlogs-held-up-a-quiet-regions-deletes.md)
+- [Erasures held up other regions' deletes](erasures-held-up-other-regions-deletes.md)
+- [Moved tablets queued for the control log, and got no deletes meanwhile](moved-tablets-queued-for-the-control-log.md)
+- [One throttled prefix took all of a node's calls of the store](throttled-prefix-took-every-call.md)
 
 ## Upgrades
 
@@ -883,6 +899,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [`search` failed on a cloud of 0.2.0](search-command-sends-nulls.md)
 - [A snapshot taken under an earlier release could not be restored](snapshot-with-an-old-heartbeat.md)
 - [A running node of 0.1.0 that the others couldn't reach was shut out](unreachable-old-node-shut-out.md)
+- [The command of 0.5.0 couldn't read the audit](old-command-could-not-read-the-audit.md)
+- [A node of 0.5.0 that came back lost the files that it confirmed](old-node-wrote-files-past-a-delete.md)
 
 ## Interfaces and tests
 
@@ -1006,3 +1024,4 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Two scripts of snapshots raced with the node's cache](snapshot-scripts-raced-with-the-cache.md)
 - [Leads that were struck](struck-leads.md)
 - [A test of the manual skipped a step, and failed under load](test-skipped-a-step-of-the-manual.md)
+- [The checker of files excused a missing file during a power loss](checker-of-files-excused-a-missing-file.md)

@@ -92,7 +92,7 @@ pub struct Standing {
     /// In the reply to a poll, the last slot in which any folder of the device has written there.
     #[n(11)]
     pub last_write_slot: Option<u64>,
-    /// It is true once a move has changed the device's first region, and a folder has held that one since.
+    /// For a device that has been reassigned, it is true once a folder has held its present first region.
     #[n(12)]
     pub has_arrived: Option<bool>,
 }

@@ -158,7 +158,9 @@ async fn new_settings_end_a_hold_and_keep_the_next_from_beginning() {
             [held.await, idle.hold(&node, 19).await].map(|a| message(&a.unwrap()).unwrap());
         assert!(began.elapsed() < seconds(3));
         // The first logs the tablet's arrival, so the second witnesses a later end of the control log.
-        replies.iter_mut().for_each(|reply| reply.standing.witnesses.clear());
+        for standing in replies.iter_mut().map(|reply| &mut reply.standing) {
+            (standing.witnesses, standing.has_arrived) = Default::default();
+        }
         assert_eq!(replies[0], replies[1]);
         assert_ne!(std::mem::replace(&mut idle.settings, replies[0].settings_tag()), idle.settings);
     }

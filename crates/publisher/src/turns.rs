@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cellsync_region::history::Commit;
+use cellsync_region::history::{Change, Commit};
 use cellsync_store::limits::{Budget, Reservation};
 use futures::future::Either;
 
@@ -73,13 +73,28 @@ impl Publication {
 
     /// For a copy of a `snapshot` that the region's next version waits for.
     pub(super) async fn turn_to_copy(&self, snapshot: &Snapshot) -> Reservation {
-        let vector_bytes = (self.shared.space.dim() * size_of::<f32>()) as u64;
-        let bytes = snapshot.record_bytes + snapshot.manifest.count * vector_bytes;
+        let bytes = self.stored_bytes(snapshot);
         if bytes <= self.shared.tuning.blob_bytes as u64 {
             return self.turn_to_draft(Size::Few).await;
         }
         // It holds no more than the originals and the cells.
         self.drafts().reserve("copy", "bulk", COPY_BYTES.min(FEW_BYTES + 2 * bytes as usize)).await
+    }
+
+    /// Whether `commit` is a change to the whole region that takes more than a few changes would.
+    pub(super) fn goes_through_many(&self, parent: &Snapshot, commit: &Commit) -> bool {
+        match commit.to_whole_region() {
+            Some(Change::Epoch(_)) => {
+                self.stored_bytes(parent) > self.shared.tuning.blob_bytes as u64
+            }
+            change => change.is_some(),
+        }
+    }
+
+    /// About what a snapshot's records and their vectors take.
+    fn stored_bytes(&self, snapshot: &Snapshot) -> u64 {
+        let vector_bytes = (self.shared.space.dim() * size_of::<f32>()) as u64;
+        snapshot.record_bytes + snapshot.manifest.count * vector_bytes
     }
 
     fn drafts(&self) -> &Arc<Budget> {

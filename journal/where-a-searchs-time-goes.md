@@ -168,6 +168,51 @@ The 4,212 searches that waited under 0.1 ms for a core have a p99 of 2.53 ms, an
 | Copying the filter columns of shards from 256 KiB, and not from 1 MiB | A range over small payloads fell from 19.3 to 16.4 ms in the model of the A55, and from 18.8 to 15.9 for a cluster. The main job's shards were copied already. | Yes |
 | A survivor priced at 2.5 lines and not 2, with half the samples of candidates and of leaves | The model's misspelt note went from 12.01 to 11.99 ms. On x86 the p50 of fault notes went from 888, 940 and 925 µs to 871, 880 and 894, and noisy queries gained nothing. | No, as it changes the test of every line for 4% at best |
 
+## Beside other work
+
+These are of a tablet of half the size: 1M generated vectors under 540 MB, which gives it outlines as 1,000 MB does a full one. Each row is one run of `trials work --vectors 1000000 --memory-mb 540 --queries 300`,
+with no link-time optimization, and before [the one budget of memory](memory-budget.md). Switches in one build turned [the changes](searching-beside-a-download.md) off.
+**The machine had a load of 60 to 200, so the times say little:** with no other work the p99 was 28 to 43 ms. The MB and the pages are counts. No stopwatch divided the time into steps.
+
+| During | Changes | MB read, p50; p99 | Pages from the disk, p50; p99; worst | p99, ms | Recall |
+| --- | --- | ---: | ---: | ---: | ---: |
+| nothing, which is the limit | | 6.7; 11.2 | 20; 52; 69 | 43 | 0.996 |
+| a move | None | 8.7; 18.7 | 88; 1,032; 2,636 | 100 | 0.996 after it |
+| | The new region is left out, and has its planes when it is shown | 6.7; 11.7 | 24; 129; 1,055 | 47 | 0.995 after it |
+| | And its files and staged batches stream | 6.8; 11.7 | 20; 50; 6,032 | 47 | 0.996 after it |
+| a newer bundle | None | 6.7; 11.4 | 24; 486; 11,527 | 97 | 0.996 |
+| | The bundle and the proof's codes stream | 6.8; 11.7 | 20; 49; 77 | 105 | 0.996 |
+| a first download | None | 4.2; 15.0 | 0; 102; 3,089 | 33 | 0.996 after it |
+| | Planes come with each commit, and staged batches stream | 3.5; 12.4 | 0; 80; 2,392 | 38 | 0.996 after it |
+| a shift change | All but the kept radius | | worst 4,417 | 32 | 0.996 |
+| | All | | worst 273 | 35 | 0.996 |
+
+So at p99 a search beside a move or a bundle now reads what an idle one does. Twice these MB, for a full tablet, would be 23 to 25. Only the last few answers of a download are complete, so its recall is that of the upkeep after it. Those few had 0.975 to 1.000.
+
+| Left | What stands in the way |
+| --- | --- |
+| One search of a move reads 6,000 pages, and one of a first download 2,400 | Not traced. The likely cause in a move is its end, when both regions need planes, and the old rule gave the new one only some. |
+| 273 pages in a shift change, and not 100 | Not traced. The count is of all that searches read between two timed answers, and on that machine probes ran beside them. |
+| The upkeep after a download reads 150 to 270 pages at p99 | The region has no outlines until its leaves are settled. |
+
+## Scenes unlike any record
+
+This set has 6,000 real DINOv2 embeddings of product photos at 56 pixels, among 994,000 generated vectors. The photo queries are real, and `scene` is parts of nature photos. There was no time to embed a full set.
+Each kind has 300 queries, and `search_bench` had all codes in memory. The MB are at p99.
+
+| Kind | Mean cosine of the tenth hit | Recall | MB read | Of planes | Of survivors | Of full codes |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| known | 0.89 | 0.999 | 4.0 | 2.2 | 0.1 | 0.0 |
+| held-out | 0.62 | 0.998 | 7.5 | 4.6 | 1.2 | 0.1 |
+| scene | 0.47 | 0.997 | 23.9 | 13.9 | 7.6 | 1.3 |
+| noisy | 0.30 | 0.991 | 25.1 | 13.7 | 7.0 | 4.5 |
+| random | 0.21 | 0.985 | 31.4 | 14.4 | 7.8 | 8.5 |
+
+**Nothing was gained for these, and the search of a settled index is unchanged.** A hard scene spends nine tenths of its bytes on planes and survivors, as much as a random direction does. Those follow from the tenth hit's cosine alone:
+the bound has to find a hit that lies anywhere, and the lower that cosine, the more planes it takes to tell one from a coin's tosses. At 2M records that is about 43 MB, or 14 ms of the A55's bandwidth before any computing.
+A cheaper reranking could save 5% at most. In an earlier profile of 2M texts, knowing the true limit from the start saved 5 to 6%, and twice the planes' risk 12%.
+Only a least score would change that, by raising the cosine that the test may assume, and it would leave answers short.
+
 ## What the heap holds
 
 | | MB | Bytes a row |
@@ -220,6 +265,6 @@ These ran in turn, on another day. Offering the outlines to the kernel costs not
 | f999db15: outlines as plain heap | 1.8, 1.6, 1.4 | 3.4, 3.3, 2.6 | 3.6, 3.7, 2.9 | 8.9, 8.4, 5.2 |
 | ee580f26: outlines that the kernel can take | 1.4, 1.6, 1.5 | 2.8, 3.2, 2.8 | 3.2, 3.5, 3.2 | 5.7, 7.3, 6.0 |
 
-So the typical search takes 2.4 times the limit above, and the p99 4.2 times. Single searches of 23 to 64 ms are not explained.
+So the typical search takes 2.4 times the limit above, and the p99 4.2 times. Single searches of 23 to 64 ms came from [a radius that was forgotten](bugs/delta-cleared-a-leafs-radius.md).
 
 At 200 kbps, on real texts and a busy machine, the tablet caught up in 115 s, where its 2.52 MB take 101. It drained in 863 s, where its 21.18 MB take 847. Both phases are the link's, and were spent sending.

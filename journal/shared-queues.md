@@ -43,7 +43,42 @@ A turn that a call keeps through its pauses is then one of its own group's, whic
 | Upkeep's four regions at a time | A round waits for its slowest region. | 2 | Unchanged. Polls and writes start their own publishes. |
 | Heartbeats, claims and checks of health | calls of their own | | unchanged |
 | `training`, the fleet's metrics, a closed cloud's audit, opening the store of files | one job each | | unchanged |
+| The threads that encode | one pool, in order | 2 | Unchanged. By reading, a publish of deletes alone takes none of them. |
 | Seats, handshakes and connections | see [seats](seats-and-appointments.md) | | |
+
+## What it gained and cost
+
+These are debug builds on a machine at a load average of 35 to 130, so the times are rough. *Before* is from the tests that found each bug, except in the last row.
+
+| Script | Its limit | Before | After, each run |
+| --- | ---: | ---: | ---: |
+| Throttled uploads, a delete | 10 s | 503 after 30 s | 1.1 and 2.2 s |
+| 400 moved tablets, a delete | 15 s | 50 s | 2.3 and 1.1 s |
+| Regions that share, a quiet one's delete | 10 s | 26 and 36 s | 5.8, **10.7**, 9.5 and **13.1** s |
+| Twelve overdue erasures, the last delete | 17 s | 65 s | 17, **24** and 13 s |
+| A retrain beside erasures, against one alone | twice that, and 2 s | 18.3 against 7.7 s | 5.7 against 8.2, 6.4 against 5.2, and 6.3 against 2.2 s |
+
+**The third row is not settled.** Its node has one core, which four backlogs and the uploads fill, and the quiet region's publish itself took up to 9.4 s. By reading, one part was a tiny region's epoch, which waited for a backlog's turn to end.
+Such an epoch now counts as a few changes. The one run after that was cut short, with publishes of 1.5, 3.8 and 6.7 s. The rest is probably the wait for the core, which no permit orders.
+The 24 s came while other loads shared the script's cores. The last script also failed to set itself up three times, with a closed connection or a call past its deadline. That fits its jumps of the clock, but was not traced.
+
+Each kind of work alone took this long on the virtual clock, where a call of the store takes 30 ms and computing nothing. So it shows what the queues cost, and no more.
+
+| Work | Before | After |
+| --- | ---: | ---: |
+| 96 first downloads of one small region | 0.72 s | 0.72 s |
+| The same of eight regions | 1.48 s | 1.28 s |
+| 12 backlogs | 0.66 s | 0.60 s |
+| 60 small publishes | 1.62 s | 0.48 s |
+| 400 objects of uploads | 0.97 s | 0.96 s |
+| 32 pages of feeds, which read one folder | 1.33 s | **1.57 s** |
+
+On one real core, 375 clients in twelve regions that share had 101,000 and 114,000 captures confirmed after about 48 s, against 95,000 and 94,000 before. A first comparison showed a loss of a third, and was of unlike builds.
+
+## The nodes that stayed busy after a peak
+
+That is the backlog of publishing, and no loop. One core confirmed 198,000 shared captures in 45 s, had published 8,000 of them by then, and needed 165 s more for the rest. It wrote 5.8 KB for each.
+With the new turns, 117,000 took 125 s more, at 5.5 KB each. At those rates a peak of 330 s leaves a quarter of an hour of work, and 63 GB would be 11M captures, or fewer as merges grow with a region. What merges replace stays for eight days.
 
 ## What lost
 

@@ -8,4 +8,6 @@
 
 **Test.** `queues` in `cellsync-field`, for backlogs, small publishes, packs and first downloads, and `tests/faults/cloud/sharing_regions_hold_up_a_quiet_regions_deletes.py`.
 
+On a loaded machine that script [failed two of four runs](../shared-queues.md#what-it-gained-and-cost), as its node has one full core.
+
 **Cost.** A backlogged region no longer reads its log while it waits for its turn. The bound on publishes' memory is 140 MiB higher. One region's downloads are put together 12 at a time, where they were 16.

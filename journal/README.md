@@ -29,6 +29,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [spreading-the-planes-risk](spreading-the-planes-risk.md) | The planes' risk is spread over the hits that may be left. |
 | [plane-kernels](plane-kernels.md) | The kernels for planes are written for a tablet's cores first. |
 | [outlines](outlines.md) | Under a memory cap, candidates are ranked by the top planes of their codes. |
+| [memory-budget](memory-budget.md) | One function deals out a process's memory, from figures that it doesn't change. |
 | [scan](scan.md) | One block layout and six-bit tables serve every processor. |
 | [own-vector](own-vector.md) | Every leaf is estimated, so that a record is found by its own vector. |
 | [trying-to-break-recall](trying-to-break-recall.md) | The long sweeps and 29 new sets of data found no loss in the planes, the outlines or reranking. |
@@ -114,6 +115,10 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | File | Decision |
 | --- | --- |
 | [seats-and-appointments](seats-and-appointments.md) | Under overload, tablets take turns by one mechanism of admission. |
+| [appointments-for-every-request](appointments-for-every-request.md) | Past twice its capacity, a node serves a tablet with no seat only at its appointment. |
+| [a-late-node-gives-up-regions](a-late-node-gives-up-regions.md) | A node's share of the regions follows a weight, which falls while it is late. |
+| [shared-queues](shared-queues.md) | Every queue of a node, held against two rules. |
+| [fewer-reads-for-a-fleet](fewer-reads-for-a-fleet.md) | A tablet holds its poll again after a cut. |
 | [the-start-of-a-shift-change](the-start-of-a-shift-change.md) | A returning tablet makes two handshakes, and waiting for those costs no seat. |
 | [failover](failover.md) | How a dead node is told from a slow one. |
 | [a-full-network](a-full-network.md) | A full network is overload, and no writer's fault. |

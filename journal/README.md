@@ -30,6 +30,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [plane-kernels](plane-kernels.md) | The kernels for planes are written for a tablet's cores first. |
 | [outlines](outlines.md) | Under a memory cap, candidates are ranked by the top planes of their codes. |
 | [memory-budget](memory-budget.md) | One function deals out a process's memory, from figures that it doesn't change. |
+| [searching-beside-a-download](searching-beside-a-download.md) | Downloads stream past the cache, and a move searches the old regions. |
 | [scan](scan.md) | One block layout and six-bit tables serve every processor. |
 | [own-vector](own-vector.md) | Every leaf is estimated, so that a record is found by its own vector. |
 | [trying-to-break-recall](trying-to-break-recall.md) | The long sweeps and 29 new sets of data found no loss in the planes, the outlines or reranking. |
@@ -208,6 +209,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [whole-fleet](whole-fleet.md) | Why two shift changes of 40,000 clients missed their targets. |
 | [forty-thousand-on-one-machine](forty-thousand-on-one-machine.md) | The first runs of 40,000 clients on one machine. |
 | [where-the-fleets-time-goes](where-the-fleets-time-goes.md) | Where the fleet's time goes, at full size. |
+| [the-fleet-with-a-slow-node](the-fleet-with-a-slow-node.md) | The same with one slow node as well as the lost ones. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in the main job. |
 | [promise-check-after-0-3-0](promise-check-after-0-3-0.md) | What an independent check of the promises found before 0.4.0. |
 | [promise-check-of-0-5-0](promise-check-of-0-5-0.md) | What 0.5.0 promises anew, changes and withdraws, and what an independent check found. |

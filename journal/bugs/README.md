@@ -400,6 +400,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Two words missed their documents in a large sparse index](sparse-queries.md)
 - [One far outlier made a scan take blocks in any order](threshold-beside-an-outlier.md)
 - [Queries for a weak trait stopped too soon](weak-traits.md)
+- [A delta cleared its leaf's radius](delta-cleared-a-leafs-radius.md)
 
 ### Words and asset codes
 
@@ -833,6 +834,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [One held poll that its tablet didn't read stopped a whole node](unread-poll-freezes-node.md)
 - [Replies that were never read blocked a device's name for good](unread-short-replies.md)
 - [One upload that compressed well killed a node at every start](upload-that-unpacks-to-gigabytes.md)
+- [Held polls took every open file](held-polls-took-every-open-file.md)
 
 ### Overload, health and failover of nodes
 
@@ -860,6 +862,8 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Erasures held up other regions' deletes](erasures-held-up-other-regions-deletes.md)
 - [Moved tablets queued for the control log, and got no deletes meanwhile](moved-tablets-queued-for-the-control-log.md)
 - [One throttled prefix took all of a node's calls of the store](throttled-prefix-took-every-call.md)
+- [The manual's balancer dropped busy nodes in turn](balancer-dropped-busy-nodes-in-turn.md)
+- [A long relayed answer made its healthy writer stand aside](long-answer-made-its-writer-stand-aside.md)
 
 ## Upgrades
 

@@ -28,14 +28,14 @@ SIX_BITS = bytes(byte % 64 for byte in range(256))
 CENTRED = bytes((byte - 63) % 256 for byte in range(256))
 
 
-def members(topic: int, count: int, seed: int) -> array.array:
+def members(topic: int, count: int, seed: int) -> "array.array[int]":
     """So many rows of a topic, back to back. One long addition adds the noise to them all."""
     parts = random.Random(topic).randbytes(DIM) * count, random.Random(seed).randbytes(DIM * count)
     total = sum(int.from_bytes(part.translate(SIX_BITS), "big") for part in parts)
     return array.array("b", total.to_bytes(DIM * count, "big").translate(CENTRED))
 
 
-def records(topic: int) -> array.array:
+def records(topic: int) -> "array.array[int]":
     return members(topic, TOPIC_ROWS, TOPICS + topic)
 
 
@@ -75,7 +75,8 @@ def server(*args: object, groups: tuple[Path, ...] = ()) -> Iterator[str]:
     command = ["sh", "-ec", enter, "sh", CELLSYNC, *map(str, args), "--listen", "127.0.0.1:0"]
     with subprocess.Popen(command, env=ENV, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield next(word for line in process.stdout for word in line.split() if "://" in word)
+            words = (word for line in process.stdout or () for word in line.split())
+            yield next(word for word in words if "://" in word)
         finally:
             process.kill()
 
@@ -110,7 +111,7 @@ def fill(folder: Path) -> None:
         file.write(b"\x93NUMPY\1\0\x76\0" + f"{shape!r:117}\n".encode())
         file.writelines(map(records, range(TOPICS)))
     # The nodes of some releases begin a cloud by themselves, and those have no such command.
-    init = [CELLSYNC, "init", "--store", folder / "store"]
+    init = [CELLSYNC, "init", "--store", str(folder / "store")]
     subprocess.run(init, env=ENV, capture_output=True, check=False)
     with server("cloud", "--store", folder / "store", "--cache", folder / "cache") as cloud:
         ENV["CELLSYNC_URL"] = cloud
@@ -119,8 +120,10 @@ def fill(folder: Path) -> None:
         ENV["CELLSYNC_TOKEN"] = cli("enroll", "t", "--region", "r")
         with server("device", "--dir", folder / "t", "--cloud", cloud, "--manual-sync") as tablet:
             call(tablet, "sync", {})
-            while any(time.sleep(0.5) or call(tablet, "status")["busy"] for _ in range(3)):
-                pass
+            idle_looks = 0
+            while idle_looks < 3:
+                time.sleep(0.5)
+                idle_looks = 0 if call(tablet, "status")["busy"] else idle_looks + 1
     for path in filter(Path.is_file, (folder / "t").rglob("*")):
         with path.open("rb") as file:
             os.fsync(file)
@@ -128,7 +131,8 @@ def fill(folder: Path) -> None:
 
 
 def boot(folder: Path) -> str:
-    disk, cap, times, answers = disk_of(folder), str(CAP_BYTES), [], []
+    disk, cap, answers = disk_of(folder), str(CAP_BYTES), []
+    times: list[float] = []
     slow = ("blkio.throttle.read_iops_device", f"{disk} {READS_PER_S}")
     with (
         cgroup("memory", ("memory.limit_in_bytes", cap), ("memory.max", cap)) as memory,

@@ -53,6 +53,8 @@ At first every large region was paced, on the guess that recall would rise with 
 Three things are wanted: each version has a recall of 0.95, a tablet answers from whole versions, and a delete waits for no large download. Say that version V needs new codes for most of its records, which are B bytes.
 By the first, V has them. By the second, a tablet has them all before it applies a delete that follows V. So that delete waits for B bytes, which is eleven hours for 2M records. No order or pace keeps all three, and a wrong answer is worse than a wait.
 
+An independent reader found that this holds for confirmed upserts and deletes alone. An import could wait behind its slices. And a region that `--recode` finds too coarse has low recall throughout its download anyway, so sending it at once only blocks deletes.
+
 But bits are taken at a loss of 0.025, or 0.035, and the promise allows 0.05. A region that merely grows is caught in between, where all three hold. So the trial now measures the real codes whenever a pass is under way, and ends the pass in that very version if a kind of query that finer codes would serve loses over 0.045.
 
 | Option | Why not, or why |

@@ -46,6 +46,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [Visits a month apart must each carry the list of cells](open-visits-too-short-for-the-cells.md)
 - [An upgraded tablet keeps a held capture that another folder overwrote before](open-upgraded-tablet-keeps-an-overwritten-capture.md)
 - [A region that has outgrown its tablet's disk stops its deletes](open-growth-stops-deletes.md)
+- [What an independent reader found in the changes for speed, and is still open](open-finds-of-a-review.md)
 
 ## A tablet's writes
 

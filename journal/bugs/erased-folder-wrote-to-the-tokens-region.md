@@ -18,6 +18,8 @@ The first build stopped the leak, and its sync then ended with nothing sent: a s
 
 **What the cloud can't know.** A tablet that never heard of its move captures for its old region, as any offline tablet does. That covers one that is moved before its first open, or erased before it had the new region, and a backup from before the move. So does a move that only reorders regions which it has held since an earlier move, a folder that has a bundle of its new first region, and a move that ended on a node of 0.5.0.
 
+**What is left.** [Three more ways](open-finds-of-a-review.md) were found by reading.
+
 **Cost.** Two bytes in each reply to a moved tablet. The first sync of such a folder writes its captures a second time, and fails until the disk has room for that.
 
 **Tests.** `tests/faults/writes/erased_tablet_shares_captures_in_the_region_it_left.py`, and `crates/field/tests/field/writes/stale_tokens.rs`, which strikes each write to the disk with four faults. The simulator's races of writers model the rule. Its other runs make no add on an emptied disk until the tablet knows its first region, since their model fixes an add's region when it is made.

@@ -9,6 +9,8 @@
 **Why the capture can't simply be kept.** Let the office also have deleted the retake, while the tablet was offline, and let the operator repeat only that last delete. The store, the tablet and the repeat are then the same, and the delete must win.
 Keeping deletes for after the tablets' syncs wouldn't help a tablet that comes later.
 
+An independent reader refuted that. The manual has every write repeated in order, and then the two histories differ. A repeat could also name its old version, and lose to captures that were made in sight of it. So this stays a known issue.
+
 **Fix.** Such an add is a [clash](../clashing-adds.md) with the upsert or delete that has beaten it. So the log itself lists it, whatever the tablet's release, and `lookup --writes` has its content. The manual's step says to upsert it.
 
 **What is left.** The operator has to act. A capture that loses to a repeated import, or to a repeated deletion of its region, is not listed.

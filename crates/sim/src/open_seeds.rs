@@ -3,11 +3,7 @@
 use anyhow::{Error, Result, bail};
 
 /// Each seed, and a part of its message.
-const OPEN_SEEDS: &[(u64, &str)] = &[
-    (769, "can't be made again without edition"),
-    (1485, "the sync timed out"),
-    (1642, "have lost, and the status counts 0"),
-];
+const OPEN_SEEDS: &[(u64, &str)] = &[(1434, "the sync timed out")];
 
 /// A part of the message with which this seed must fail under the default mix of faults.
 pub fn expected_failure(seed: u64) -> Option<&'static str> {

@@ -1,5 +1,5 @@
-"""A tablet finishes a move from `old`, which shares, to `new`, which holds. Its folder is erased, it
-captures offline, and it is moved again before its first sync.
+"""A tablet finishes a move from `old`, which shares, to `new`, which holds. Its folder is erased,
+it captures offline, and it is moved again before its first sync.
 
 The second move clears the cloud's note of the first, so the capture is shared in `old`.
 

@@ -62,6 +62,8 @@ struct Race<'a> {
     held: Option<BTreeSet<&'static str>>,
     /// Whether a copy has come to hold the first region since that changed.
     has_arrived: bool,
+    /// Whether a poll that was held past a sync may have shown that.
+    may_have_arrived: bool,
     times: Times,
     /// The writes of all the folders.
     by_folders: WriteSet,
@@ -88,6 +90,7 @@ impl Run {
             write_regions,
             held: None,
             has_arrived: false,
+            may_have_arrived: false,
             times: Times::default(),
             by_folders: WriteSet::new(),
         };
@@ -251,6 +254,8 @@ impl Race<'_> {
         if *before != regions {
             self.held.get_or_insert_default().retain(|it| regions.contains(it));
             self.has_arrived &= before[0] == regions[0];
+            self.may_have_arrived &= before[0] == regions[0];
+            self.may_have_arrived |= self.folders.iter().any(|it| it.has_surveyed);
         }
         self.write_regions.insert(regions[0]);
         self.run.tablets.iter_mut().for_each(|tablet| tablet.regions.clone_from(&regions));
@@ -274,7 +279,8 @@ impl Race<'_> {
 
         let (logged, folder) = (self.order.logged(), &mut self.folders[copy]);
         // A new folder's token may name a region that the tablet had left.
-        if self.has_arrived && folder.write_regions.is_empty() {
+        let is_told = self.has_arrived || (self.may_have_arrived && tablet.has_log_of_its_first());
+        if is_told && folder.write_regions.is_empty() {
             for (write, home) in &mut folder.writes {
                 if home.is_some_and(|home| !self.order.logged_in(&[home]).contains(write)) {
                     *home = Some(tablet.regions[0]);
@@ -282,7 +288,8 @@ impl Race<'_> {
             }
         }
         if let Some(held) = &mut self.held {
-            self.has_arrived |= !held.contains(tablet.regions[0]);
+            // The cloud also notes the poll that shows the old regions to be gone.
+            self.has_arrived |= !held.contains(tablet.regions[0]) || tablet.regions.len() == 1;
             held.extend(&tablet.regions);
         }
         let mut last_new = BTreeMap::new();

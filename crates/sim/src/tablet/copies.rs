@@ -12,6 +12,12 @@ impl Tablet {
         self.disk.copy(self.world.sim.seed())
     }
 
+    /// Whether its folder has saved any add for the region that the back office has put first.
+    pub fn has_log_of_its_first(&self) -> bool {
+        let folder = std::path::Path::new(super::FOLDER).join("captures").join(self.regions[0]);
+        self.disk.files().iter().any(|(path, size)| path.starts_with(&folder) && *size > 0)
+    }
+
     /// Stops the device, and gives it another disk. Its battery may have gone flat meanwhile.
     pub fn replace_disk(&mut self, disk: Arc<MemoryDisk>) {
         self.stop();

@@ -20,6 +20,6 @@ The first build stopped the leak, and its sync then ended with nothing sent: a s
 
 **What is left.** [Three more ways](open-finds-of-a-review.md) were found by reading.
 
-**Cost.** Two bytes in each reply to a moved tablet. The first sync of such a folder writes its captures a second time, and fails until the disk has room for that.
+**Cost.** A second folder that has never synced, or a backup of one, also takes to the new region what it captured before the move, and one test of clocks now lets its copy sync first. Two bytes in each reply to a moved tablet. The first sync of such a folder writes its captures a second time, and fails until the disk has room for that.
 
 **Tests.** `tests/faults/writes/erased_tablet_shares_captures_in_the_region_it_left.py`, and `crates/field/tests/field/writes/stale_tokens.rs`, which strikes each write to the disk with four faults. The simulator's races of writers model the rule. Its other runs make no add on an emptied disk until the tablet knows its first region, since their model fixes an add's region when it is made.

@@ -289,6 +289,9 @@ async fn a_delete_that_loses_in_a_region_that_was_left_counts_as_overruled() {
     site.insert("s", [500]).await;
     let (tablet, _) = start_on(site.tablet().await, 1);
     let (clone, _) = start_on(tablet.copy(1), TODAY);
+    // A folder that has never synced would take its capture along to the new region.
+    clone.sync().await;
+    let (clone, _) = start_on(clone, TODAY);
     clone.add([100]);
     // A tablet with no write would leave its survey until after the clone's sync.
     tablet.engine.delete(&["t/99"]).unwrap();

@@ -59,6 +59,8 @@ impl Meaning {
         self.witnesses.append(&mut standing.witnesses);
         (standing.store_ms, standing.node_ms, standing.latest_slot_ms) = (0, None, None);
         standing.dated_after_ms = None;
+        // Both recorded releases skip this field.
+        standing.has_arrived = None;
     }
 }
 

@@ -1,7 +1,7 @@
 # Where the fleet's time goes
 
 The main job is 40,000 clients with 15,000 captures each, in 300 regions on six nodes, of which one is lost at the peak.
-**It drains to the last capture in 1,195 s, which is 1.37 times the limit, and the checker passes. It misses its other targets.**
+**It drains to the last capture in 1,195 s, which is 1.37 times the limit, and the checker passes. It misses its other targets.** That was release 0.5.0. [A later run](the-fleet-with-a-slow-node.md) also had a slow node.
 
 ## The whole job
 

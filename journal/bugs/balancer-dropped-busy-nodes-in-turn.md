@@ -12,7 +12,8 @@ The verdict still comes from the node's usual tasks. The thread waits 150 ms for
 
 A second port would have needed an option, and left the default wrong. A longer timeout would have slowed every real failover. A tablet's probe is left to the usual tasks, since it asks whether that node would be quick.
 
-**Tests.** `tests/faults/cloud/manuals_balancer_drops_busy_nodes_in_turn.py`, and those of `front.rs`.
+**Tests.** `tests/faults/cloud/manuals_balancer_drops_busy_nodes_in_turn.py`, and those of `front.rs`. The script saw no drop in two runs on a starved machine, where 0.5.0 with `check-alpn h2` was dropped nine times.
+Those nodes logged only 9,000 and 40,000 captures, against 95,000 for that run of 0.5.0, all before appointments covered every request. So the throughput behind a balancer has yet to be measured on an idle machine.
 
 **Cost.** The thread took 1.8% of a node's samples in a shift change, with the `accept`s that it has taken over. The check no longer tries the certificate, and anyone who can reach the port can read the verdict without TLS, as they could with it.
 Nodes of 0.5.0 don't answer such a check on a port with TLS.

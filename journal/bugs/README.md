@@ -47,6 +47,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [An upgraded tablet keeps a held capture that another folder overwrote before](open-upgraded-tablet-keeps-an-overwritten-capture.md)
 - [A region that has outgrown its tablet's disk stops its deletes](open-growth-stops-deletes.md)
 - [What an independent reader found in the changes for speed, and is still open](open-finds-of-a-review.md)
+- [Regions go to and fro among nodes that are nearly full](open-regions-go-to-and-fro-among-full-nodes.md)
 
 ## A tablet's writes
 
@@ -865,6 +866,7 @@ Each file says how a bug showed, its cause, its fix, its test and what the fix c
 - [One throttled prefix took all of a node's calls of the store](throttled-prefix-took-every-call.md)
 - [The manual's balancer dropped busy nodes in turn](balancer-dropped-busy-nodes-in-turn.md)
 - [A long relayed answer made its healthy writer stand aside](long-answer-made-its-writer-stand-aside.md)
+- [A slow node kept its regions, and its tablets stalled](slow-node-kept-its-regions.md)
 
 ## Upgrades
 

@@ -37,6 +37,8 @@ def main(rig, bucket):
                 return longest
 
     epoch = node.call("GET", "/v1/regions/z")["epoch"]
+    # The jump ends the node's idle connections, and the rig uses one again for a second.
+    time.sleep(1.1)
     set_time(rig, 7 * DAY + HOUR / 2)
     alone = longest_delete_until(epoch + 1)
     time.sleep(5)

@@ -215,6 +215,7 @@ The decisions come first, by subject. [Measurements](#measurements) and [designs
 | [promise-check-of-0-5-0](promise-check-of-0-5-0.md) | What 0.5.0 promises anew, changes and withdraws, and what an independent check found. |
 | [what-0-4-0-left](what-0-4-0-left.md) | What 0.4.0 fixed, and what it left. |
 | [targets-of-0-5-0](targets-of-0-5-0.md) | Each target of release 0.5.0, as met, missed or not measured. |
+| [targets-of-0-6-0](targets-of-0-6-0.md) | The targets for speed at the limits, as met, missed or not measured. |
 | [earlier-figures](earlier-figures.md) | Measurements of earlier code. |
 
 ## Designs that were replaced or dropped

@@ -29,6 +29,8 @@ Nothing calls a tablet back when the load ends. A new one asks again after 100 s
 
 ## On real processes
 
+[Later runs on an idle machine](targets-of-0-6-0.md) kept over 80% of the capacity, but that capacity was about 30% lower than 0.5.0's, and the 1,200 clients had polls refused. The cause is not traced. The runs below came first.
+
 **The target is not shown:** it is 80% of the capacity from 90 s on, and all caught up in six minutes. These are single runs of `tools/benchmarks/overload.sh`, with clients of 0.5.0, downloads of 21 kB and no link-time optimization. The checker passed in each.
 The machine had three to seven times as much work as cores, so a gigabyte cost the nodes 100 to 235 s in place of 25 to 36, and 8,000 clients were some 20 to 35 times their capacity. Even the 1,200 had polls refused, so the shares flatter.
 
